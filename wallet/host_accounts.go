@@ -18,7 +18,7 @@ const (
 // loadWallet returns the wallet number, which it reads from the disk unless it is in memory.
 //
 // A wallet stays in memory while anything reaches it: a caller's handle, a running call, a timer, a queued commit, or
-// h.recent. The garbage collector evicts it afterwards. No wallet therefore has two instances, or an evicted one in use.
+// h.recent. The garbage collector evicts it afterwards. So no wallet has two instances, or an evicted one in use.
 func (h *Host) loadWallet(number uint32) (*Wallet, error) {
 	if w := h.wallets.Find(number); w != nil {
 		return w, w.store.DamageErr()
@@ -61,7 +61,9 @@ func (h *Host) selectAccounts(isSelected func(*walletstore.Account) bool) []uint
 	if !h.database.IsHost {
 		return []uint32{0}
 	}
-	return h.database.Catalog.SelectAccounts(func(a *walletstore.Account) bool { return a.IsInService() && isSelected(a) })
+	return h.database.Catalog.SelectAccounts(func(a *walletstore.Account) bool {
+		return a.IsInService() && isSelected(a)
+	})
 }
 
 // syncCatalog makes every change that a wallet has made so far durable, and visible in the catalog and the coin index.

@@ -21,7 +21,9 @@ func createFundedHost(t *testing.T, directory string, coinCount int, ids ...stri
 
 func waitUntilEvicted(t *testing.T, host *wallet.Host, loadedCount int) {
 	t.Helper()
-	waitUntil(t, fmt.Sprint(loadedCount, " wallets are in memory"), func() bool { return host.EvictIdleWallets() == loadedCount })
+	waitUntil(t, fmt.Sprint(loadedCount, " wallets are in memory"), func() bool {
+		return host.EvictIdleWallets() == loadedCount
+	})
 }
 
 func TestHandleOutlastsTheEvictionOfIdleWallets(t *testing.T) {
@@ -105,7 +107,8 @@ func payRepeatedly(t *testing.T, host *wallet.Host, payer, payee, key string) {
 	}
 	for _, isRepeat := range []bool{false, true} {
 		request := wallet.ReceiveRequest{Payment: sent.Payment, IdempotencyKey: key}
-		if result := must(must(host.Wallet(payee)).Receive(t.Context(), request)); result.Saved != 1 || result.IsRepeat != isRepeat {
+		result := must(must(host.Wallet(payee)).Receive(t.Context(), request))
+		if result.Saved != 1 || result.IsRepeat != isRepeat {
 			t.Errorf("receive %s is %+v, expected 1 saved coin and IsRepeat %t", key, result, isRepeat)
 		}
 		host.EvictIdleWallets()
@@ -130,7 +133,9 @@ func TestRunFinishesTheTransferOfAWalletThatNoRequestLoads(t *testing.T) {
 	requireEqual(t, "IDs", fmt.Sprint(host.ListWallets("", 0)), "[payee]")
 	requireEqual(t, "loaded wallet count", host.EvictIdleWallets(), 0)
 	startRun(t, host.Run)
-	waitUntil(t, "the receive is saved", func() bool { return host.EvictIdleWallets() == 0 && host.Balance().Owned == 1 })
+	waitUntil(t, "the receive is saved", func() bool {
+		return host.EvictIdleWallets() == 0 && host.Balance().Owned == 1
+	})
 }
 
 func TestHostNoticesClaimsInWalletsThatNoRequestLoads(t *testing.T) {

@@ -50,7 +50,7 @@ func (h *Host) ConfirmMove() error {
 		isCopy := gap.Cause == ledger.CauseCopy
 		refutesMove := func(own client.Gap) bool { return (own.IsOpen || isCopy) && own.CheckMove() != nil }
 		_, refuting, err := h.findGap(refutesMove)
-		if err = cmp.Or(err, refuting.CheckMove()); err != nil {
+		if err := cmp.Or(err, refuting.CheckMove()); err != nil {
 			return err
 		}
 		if isCopy {
@@ -115,7 +115,8 @@ func (h *Host) spreadGap() error {
 			return nil
 		}
 		numbers := h.selectAccounts(func(*walletstore.Account) bool { return true })
-		loaded := slices.DeleteFunc(slices.Clone(numbers), func(number uint32) bool { return h.wallets.Find(number) == nil })
+		isEvicted := func(number uint32) bool { return h.wallets.Find(number) == nil }
+		loaded := slices.DeleteFunc(slices.Clone(numbers), isEvicted)
 		return h.visitWallets(append(loaded, numbers...), beginGap)
 	})
 }

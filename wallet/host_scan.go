@@ -43,7 +43,8 @@ type searchingWallet struct {
 	err error
 }
 
-// restoreBySharedScan makes one attempt to finish the restores of the wallets numbers from one download of the fleet's labels.
+// restoreBySharedScan makes one attempt to finish the restores of the wallets numbers
+// from one download of the fleet's labels.
 func (h *Host) restoreBySharedScan(ctx context.Context, numbers []uint32) error {
 	for {
 		sequence, searches := h.Fleet().GetSequence(), h.buildSearches(numbers)
@@ -120,9 +121,10 @@ func (h *Host) adoptMatches(ctx context.Context, searches []*searchingWallet) ma
 	laterOwners := map[restore.LabeledVersion]struct{}{}
 	matched := slices.DeleteFunc(slices.Clone(searches), func(s *searchingWallet) bool { return len(s.matches) == 0 })
 	h.runSearches(matched, func(w *Wallet, s *searchingWallet) error {
-		adoption, err := runSearch(ctx, w, func(timeout time.Duration, done func(client.Adoption, error)) client.Cancel {
+		adopt := func(timeout time.Duration, done func(client.Adoption, error)) client.Cancel {
 			return w.client.AdoptMatches(s.matches, timeout, done)
-		})
+		}
+		adoption, err := runSearch(ctx, w, adopt)
 		mutex.Lock()
 		defer mutex.Unlock()
 		s.matches = nil

@@ -29,14 +29,16 @@ func fillHostDirectory(b *testing.B, directory string, recentCount int) {
 	buildEntries := func(count int, stamp uint32) (entries []client.Entry) {
 		for range count {
 			version := coin.Version{Coin: nextID, Generation: 1}
-			entries = append(entries, client.Entry{Kind: client.EntrySaved, Version: version, Memo: coin.Memo{1}, Stamp: stamp})
+			entry := client.Entry{Kind: client.EntrySaved, Version: version, Memo: coin.Memo{1}, Stamp: stamp}
+			entries = append(entries, entry)
 			nextID++
 		}
 		return entries
 	}
 	for index := range *hostWalletCount + recentCount/3 {
 		if index < *hostWalletCount {
-			database.NewStore(database.DeriveIdentity(fmt.Sprint("user-", index))).Create(buildEntries(*hostCoinCount, 0))
+			store := database.NewStore(database.DeriveIdentity(fmt.Sprint("user-", index)))
+			store.Create(buildEntries(*hostCoinCount, 0))
 		} else {
 			change := operation.Change{Entries: buildEntries(3, uint32(recentStamp+index/1000))}
 			must(database.OpenStore(rand.Uint32N(uint32(*hostWalletCount)))).Commit([]operation.Change{change}, nil)

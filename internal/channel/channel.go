@@ -106,9 +106,10 @@ func ParseHeader(frame []byte) (Header, bool) {
 		return Header{}, false
 	}
 	header := Header{Nonce: Nonce(frame[1:nonceEnd]), Kind: Kind(frame[0])}
-	if header.Kind == kindBound {
+	switch frame[0] {
+	case kindBound:
 		header.Kind, header.IsBound = KindKeyed, true
-	} else if header.Kind == kindCoinless {
+	case kindCoinless:
 		header.Kind, header.IsBound = KindPublicKey, true
 	}
 	if header.Kind != KindPublicKey {

@@ -47,9 +47,11 @@ func collectSelection(t *testing.T, selection *Selection, betweenPages func()) (
 func readLedgers(t *testing.T, stores []*Store) (coins []ledger.HeldCoin, totals Totals) {
 	for _, store := range stores {
 		replayed := replayLedger(slices.Values(readEntries(t, store)))
-		totals.addAccount(&Account{AccountSummary: summarizeWallet(&header{Identity: store.GetCurrentIdentity()}, replayed)}, 1)
+		summary := summarizeWallet(&header{Identity: store.GetCurrentIdentity()}, replayed)
+		totals.addAccount(&Account{AccountSummary: summary}, 1)
 		for held := range replayed.ListHeldCoins() {
-			if held.Account = store.GetNumber(); !store.IsAccountClosed() {
+			held.Account = store.GetNumber()
+			if !store.IsAccountClosed() {
 				coins = append(coins, held)
 			}
 		}
@@ -71,11 +73,13 @@ func requireSelections(t *testing.T, stores []*Store, minStamp replica.Stamp) (i
 		if held.UnconfirmedServers != 0 {
 			unconfirmed = append(unconfirmed, held)
 		}
-		if held.UnconfirmedServers = 0; held.GetNewestStamp() >= minStamp {
+		held.UnconfirmedServers = 0
+		if held.GetNewestStamp() >= minStamp {
 			atRisk = append(atRisk, held)
 		}
 	}
-	if actual := collectSelection(t, database.SelectUnconfirmedCoins(isOpenAccount), nil); !slices.Equal(actual, unconfirmed) {
+	actual := collectSelection(t, database.SelectUnconfirmedCoins(isOpenAccount), nil)
+	if !slices.Equal(actual, unconfirmed) {
 		t.Fatalf("the unconfirmed coins are %v, expected %v", actual, unconfirmed)
 	}
 	selection := database.SelectCoins(minStamp, isOpenAccount)
@@ -131,7 +135,8 @@ func TestSelectionsAndTotalsEqualTheLedgers(t *testing.T) {
 				index := random.IntN(accountCount)
 				queueEntries(stores[index], []client.Entry{drawEntry(random, generations[index][:], stamp)}, nil)
 			}
-			switch requireSuccess(t, database.Sync()); random.IntN(100) {
+			requireSuccess(t, database.Sync())
+			switch random.IntN(100) {
 			case 0: // The next open finds a copy, and begins a gap in each ledger without a Store.
 				requireSuccess(t, config.FS.Remove(config.getPath(rollbackFileName)))
 				fallthrough
@@ -149,8 +154,8 @@ func TestSelectionsAndTotalsEqualTheLedgers(t *testing.T) {
 		truncatedCount += int(min(stores[0].database.coinIndex.firstRow, 1))
 	}
 	if indexedCount < 500 || indexedCount > 2000 || truncatedCount != 6 {
-		t.Errorf("%d of 2,340 selections read the index, and %d of 6 indexes were truncated; expected 500 to 2,000, and all",
-			indexedCount, truncatedCount)
+		t.Errorf("%d of 2,340 selections read the index, and %d of 6 indexes were truncated; "+
+			"expected 500 to 2,000, and all", indexedCount, truncatedCount)
 	}
 }
 
@@ -175,14 +180,16 @@ func TestSelectionSurvivesTheTruncationOfItsUnreadRows(t *testing.T) {
 	database.coinIndex.minSize = 0
 	var churn []client.Entry
 	for stamp := range uint32(1000) {
-		churn = append(churn, client.Entry{Kind: client.EntrySaved, Version: buildVersion(0, coin.Generation(stamp+1)), Stamp: 100})
+		version := buildVersion(0, coin.Generation(stamp+1))
+		churn = append(churn, client.Entry{Kind: client.EntrySaved, Version: version, Stamp: 100})
 	}
 	actual := collectSelection(t, selection, func() {
 		requireSuccess(t, appendEntries(stores[1], churn[:len(churn)/2]...))
 		churn = churn[len(churn)/2:]
 	})
 	if !slices.Equal(actual, expected) || selection.stage != stageLedgers {
-		t.Errorf("%d coins in stage %d, expected %d, the last from the ledger", len(actual), selection.stage, len(expected))
+		t.Errorf("%d coins in stage %d, expected %d, the last from the ledger",
+			len(actual), selection.stage, len(expected))
 	}
 }
 
@@ -297,14 +304,17 @@ func TestAccountRowMatchesItsVector(t *testing.T) {
 	}}
 	var decoded Account
 	row := encodeAccount(&account, true)
-	if input := (decoder{data: row}); fmt.Sprintf("%x", row) != expected || !input.readAccount(&decoded) || decoded != account {
+	input := decoder{data: row}
+	if fmt.Sprintf("%x", row) != expected || !input.readAccount(&decoded) || decoded != account {
 		t.Errorf("the row is %x and decodes to %+v, expected %s and %+v", row, decoded, expected, account)
 	}
 }
 
 func TestCoinChangeMatchesItsVector(t *testing.T) {
 	const expected = "06" + "05" + "ac02" + "02" + "07" + "0803" + "0900000000000000"
-	change := coinChange{HeldCoin: ledger.HeldCoin{Version: buildVersion(300, 2), Memo: coin.Memo{9}, Account: 5, IsSent: true}}
+	change := coinChange{HeldCoin: ledger.HeldCoin{
+		Version: buildVersion(300, 2), Memo: coin.Memo{9}, Account: 5, IsSent: true,
+	}}
 	change.Stamps.Vote, change.Stamps.Repair, change.Stamps.Repaired = 7, 8, 3
 	row := appendCoinChange(nil, &change)
 	if decoded := (&decoder{data: row}).readCoinChange(); fmt.Sprintf("%x", row) != expected || decoded != change {

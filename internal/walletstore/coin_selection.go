@@ -96,8 +96,8 @@ func (s *Selection) start() error {
 func (s *Selection) startLedgers() {
 	s.stage = stageLedgers
 	s.accounts = s.database.Catalog.SelectAccounts(func(a *Account) bool {
-		hasCandidates := a.countHeldCoins() > 0 && a.newestStamp >= s.minStamp && (a.Suspect > 0 || !s.isUnconfirmedOnly)
-		return hasCandidates && !a.IsDamaged && s.isIncluded(a)
+		hasCandidates := a.countHeldCoins() > 0 && a.newestStamp >= s.minStamp
+		return hasCandidates && (a.Suspect > 0 || !s.isUnconfirmedOnly) && !a.IsDamaged && s.isIncluded(a)
 	})
 }
 

@@ -90,7 +90,7 @@ func (i *importer) writeRecords(batch []record) error {
 			case item.lostKeys != nil:
 				i.lostKeys = append(i.lostKeys, item.lostKeys...)
 			case item.repairState != nil:
-				err = t.putRow(buildTablePrefix(hostNumber, tableRepairState), item.repairState)
+				err = t.putHostRow(tableRepairState, item.repairState)
 			case item.isUnreadableWallet:
 				err = errors.Join(i.finishWallet(t), i.addWallet(t, &Identity{}))
 			case item.isDamaged:

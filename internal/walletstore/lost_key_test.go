@@ -57,7 +57,7 @@ func TestBackupsAndExportsKeepLostKeys(t *testing.T) {
 	storeOperation(t, stores[0], KindSend, "a", buildVersion(1, 1))
 	storeOperation(t, stores[1], KindMint, "b", buildVersion(2, 0))
 	requireSuccess(t, stores[0].database.Close(), os.WriteFile(config.getPath(databaseFileName), older, 0o600))
-	database, stores := openStores(t, config)
+	database, _ := openStores(t, config)
 	_, stores = restoreBackup(t, database.Export(t.Context(), false))
 	for index, lostKey := range []string{"a", "b"} {
 		requireRollbackState(t, stores[index], true, lostKey)

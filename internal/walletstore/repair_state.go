@@ -8,11 +8,9 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 )
 
-// StoreRepairState durably replaces the state of a host's repairs. Damage of its page loses that state, without an error.
+// StoreRepairState durably replaces the state of a host's repairs. Damage of its page loses it, without an error.
 func (d *Database) StoreRepairState(state []byte) error {
-	return d.file.update(func(t transaction) error {
-		return t.runUnlessDamaged(func() error { return t.putRow(buildTablePrefix(hostNumber, tableRepairState), state) })
-	})
+	return d.file.update(func(t transaction) error { return t.putHostRow(tableRepairState, state) })
 }
 
 // ReadRepairState returns the argument of the last [Database.StoreRepairState], or nil if there is none or it is lost.
@@ -38,7 +36,12 @@ func (t transaction) putInitialIncarnations(incarnations [coin.MaxServers]uint32
 	for _, incarnation := range incarnations {
 		row = binary.AppendUvarint(row, uint64(incarnation%math.MaxUint32))
 	}
-	return t.runUnlessDamaged(func() error { return t.putRow(buildTablePrefix(hostNumber, tableInitialIncarnations), row) })
+	return t.putHostRow(tableInitialIncarnations, row)
+}
+
+// putHostRow writes the only row of table, unless its page is damaged.
+func (t transaction) putHostRow(table byte, row []byte) error {
+	return t.runUnlessDamaged(func() error { return t.putRow(buildTablePrefix(hostNumber, table), row) })
 }
 
 // readHostRow calls decode with the only row of table, unless that is missing or damaged.

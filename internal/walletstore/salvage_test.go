@@ -67,7 +67,7 @@ func TestFailedReadIsNotDamageAndShortensNoBackup(t *testing.T) {
 			database, err := Open(t.Context(), config)
 			var text []byte
 			if err == nil {
-				if stores, err = loadStores(database); err == nil {
+				if _, err = loadStores(database); err == nil {
 					_, err = database.Export(t.Context(), skipsDamage).Encode("")
 					text, _ = database.Export(t.Context(), skipsDamage).Encode("")
 				}
@@ -248,7 +248,7 @@ func TestNewWalletKeepsTheNameOfOneUnderABrokenLink(t *testing.T) {
 		requireSuccess(t, err)
 	}
 	requireSuccess(t, database.Close())
-	database, stores = openStores(t, config)
+	database, _ = openStores(t, config)
 	_, err := database.Export(t.Context(), false).Encode("")
 	requireSuccess(t, err)
 }

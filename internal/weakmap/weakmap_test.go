@@ -25,7 +25,8 @@ func TestValueLivesAsLongAsItIsReachable(t *testing.T) {
 		t.Errorf("the map has %d values, expected only the reachable one", len(values))
 	}
 	loadErr := errors.New("load failed")
-	if _, err := m.FindOrLoad(2, func() (*counter, error) { return &counter{}, loadErr }); !errors.Is(err, loadErr) || m.Find(2) != nil {
+	_, err := m.FindOrLoad(2, func() (*counter, error) { return &counter{}, loadErr })
+	if !errors.Is(err, loadErr) || m.Find(2) != nil {
 		t.Errorf("error %v, expected that of the load, and no value", err)
 	}
 }
@@ -62,7 +63,9 @@ func TestKeyNeverHasTwoValuesInUse(t *testing.T) {
 	}
 	workers.Wait()
 	runtime.GC()
-	if increment(); stored != workerCount*incrementCount+1 || loadCount < 2 {
-		t.Errorf("the count is %d after %d loads, expected %d and an eviction", stored, loadCount, workerCount*incrementCount+1)
+	increment()
+	if stored != workerCount*incrementCount+1 || loadCount < 2 {
+		t.Errorf("the count is %d after %d loads, expected %d and an eviction",
+			stored, loadCount, workerCount*incrementCount+1)
 	}
 }

@@ -79,7 +79,8 @@ func (s *Schedule) Take(now time.Duration) (task Task, delay time.Duration) {
 	if earliest == nil {
 		return Task{}, MinDelay
 	}
-	if delay = earliest.At(0).dueTime - now; delay > 0 {
+	delay = earliest.At(0).dueTime - now
+	if delay > 0 {
 		return Task{}, min(delay, MinDelay)
 	}
 	task = earliest.Pop()

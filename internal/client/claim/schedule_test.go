@@ -50,7 +50,8 @@ func TestSendRestartsALaterOrRunningCheckButNotAFirstOne(t *testing.T) {
 	s.Add(Task{Account: 2, CheckCount: 1}, now)
 	for account, dueTime := range []time.Duration{1: MinDelay + time.Second, 2: 2 * MinDelay}[1:] {
 		task := takeNextTask(&s, &now)
-		if s.Finish(task.Account); task.Account != uint32(account+1) || task.CheckCount != 0 || now != dueTime {
+		s.Finish(task.Account)
+		if task.Account != uint32(account+1) || task.CheckCount != 0 || now != dueTime {
 			t.Fatalf("task %+v at %v, expected a first check of account %d at %v", task, now, account+1, dueTime)
 		}
 	}
