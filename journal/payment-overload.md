@@ -1,5 +1,7 @@
 # Payments in an overload and in an outage
 
+[A later design](overload-ends-by-itself.md) makes retransmissions need an admission too.
+
 All runs are from five cores of a shared AMD EPYC VM whose other cores were busy, with data in memory. Each figure is one run unless several are listed.
 Other work changed the code between some rows, so only large differences count. Nothing here ran on separate machines.
 

@@ -46,12 +46,7 @@ func (t *Requests[K, V]) Open(key K, value V, now, timeout time.Duration) {
 // Resend counts a transmission of the open request at now, and makes it due after timeout.
 func (t *Requests[K, V]) Resend(request *Request[K, V], now, timeout time.Duration) {
 	request.SendCount++
-	t.Postpone(request, now+timeout)
-}
-
-// Postpone makes the open request due at dueAt, without counting a transmission.
-func (t *Requests[K, V]) Postpone(request *Request[K, V], dueAt time.Duration) {
-	request.dueAt = dueAt
+	request.dueAt = now + timeout
 	if request.index < 0 {
 		heap.Push(&t.deadlines, request)
 	} else {
@@ -60,7 +55,7 @@ func (t *Requests[K, V]) Postpone(request *Request[K, V], dueAt time.Duration) {
 }
 
 // PopDue returns the request that timed out first, or nil if none has by now.
-// It stays open, and is not due again before Resend or Postpone.
+// It stays open, and is not due again before Resend.
 func (t *Requests[K, V]) PopDue(now time.Duration) *Request[K, V] {
 	if len(t.deadlines) == 0 || t.deadlines[0].dueAt > now {
 		return nil

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/lodestone/internal/flow"
 )
 
 const (
@@ -55,7 +57,7 @@ type pathSelector struct {
 	trialCount      int
 	trialsStartedAt monotonicTime
 	prefersStream   bool
-	pingInterval    time.Duration
+	pingCount       int
 	pingDueAt       monotonicTime
 }
 
@@ -66,8 +68,8 @@ func (p *pathSelector) selectRoute() route {
 	if p.prefersStream {
 		usePing := now >= p.pingDueAt
 		if usePing {
-			p.pingInterval = min(max(2*p.pingInterval, minPingInterval), maxPingInterval)
-			p.pingDueAt = now + p.pingInterval
+			p.pingDueAt = now + flow.Backoff{Min: minPingInterval, Max: maxPingInterval}.ComputeDelay(p.pingCount)
+			p.pingCount++
 		}
 		return route{useStream: true, usePing: usePing}
 	}
@@ -123,7 +125,7 @@ func (p *pathSelector) recordStreamReply() {
 	if p.trialCount > 0 {
 		p.evidence.Store(datagramsBlocked)
 		p.silentSince.Store(0)
-		p.unansweredCount, p.trialCount, p.prefersStream, p.pingInterval, p.pingDueAt = 0, 0, true, 0, 0
+		p.unansweredCount, p.trialCount, p.prefersStream, p.pingCount, p.pingDueAt = 0, 0, true, 0, 0
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"example.com/lodestone/internal/flow"
 )
 
 const (
@@ -58,13 +60,14 @@ var clockOrigin = time.Now().Add(-time.Nanosecond)
 func readClock() monotonicTime { return time.Since(clockOrigin) }
 
 // backoff is a jittered exponential delay. Its zero value starts at minBackoff.
-type backoff struct{ delay time.Duration }
+type backoff struct{ retryCount int }
 
 // wait sleeps until the next delay has passed since attemptedAt, and reports whether ctx is still active.
 // An attempt that has timed out is thus repeated at once.
 func (b *backoff) wait(ctx context.Context, attemptedAt monotonicTime) bool {
-	b.delay = min(max(2*b.delay, minBackoff), maxBackoff)
-	return sleepContext(ctx, attemptedAt+b.delay/2+rand.N(b.delay/2)-readClock())
+	delay := flow.Backoff{Min: minBackoff, Max: maxBackoff}.ComputeDelay(b.retryCount)
+	b.retryCount++
+	return sleepContext(ctx, attemptedAt+delay/2+rand.N(delay/2)-readClock())
 }
 
 // sleepContext sleeps for delay and reports whether ctx is still active.

@@ -63,7 +63,7 @@ func requireEcho(t testing.TB, connection net.Conn) {
 func TestBackoffCountsTheTimeOfTheAttempt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, attemptDuration := range []time.Duration{0, dialTimeout} {
-			delay, attemptedAt := backoff{maxBackoff}, readClock()
+			delay, attemptedAt := backoff{retryCount: 10}, readClock()
 			time.Sleep(attemptDuration)
 			delay.wait(t.Context(), attemptedAt)
 			if actual, minimum, maximum := readClock()-attemptedAt, max(attemptDuration, maxBackoff/2), max(attemptDuration, maxBackoff); actual < minimum || actual > maximum {

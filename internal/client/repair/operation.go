@@ -7,6 +7,7 @@ import (
 	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
@@ -18,8 +19,8 @@ const (
 	minRunCount   = failuresBeforeOtherRelay + 1
 	minRoundDelay = 100 * time.Millisecond
 	// roundTimeout ends a round in which no run is in progress, because no notice has come.
-	// It doubles, up to maxRoundDoublings times, with each round in a row that only waits in a queue.
-	roundTimeout, maxRoundDoublings = 3 * time.Second, 3
+	// It doubles, up to maxRoundTimeout, with each round in a row that only waits in a queue.
+	roundTimeout, maxRoundTimeout = 3 * time.Second, 24 * time.Second
 )
 
 // Report is the result of Repair.
@@ -166,7 +167,7 @@ func (r *repairOperation) isQueued(targets quorum.Set) bool {
 
 // scheduleCheck ends the round soon once the scheduler has no work on the targets, and otherwise if it makes no progress.
 func (r *repairOperation) scheduleCheck() {
-	delay := roundTimeout << min(max(r.queuedRoundCount-1, 0), maxRoundDoublings)
+	delay := flow.Backoff{Min: roundTimeout, Max: maxRoundTimeout}.ComputeDelay(int(r.queuedRoundCount) - 1)
 	if r.isSchedulerIdle() {
 		delay = minRoundDelay * (1<<r.idleRoundCount - 1)
 	}

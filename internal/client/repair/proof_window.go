@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/engine"
+	"example.com/lodestone/internal/flow"
 )
 
 // The proofs of one coin take about 1.3 kB, so those of initialProofWindow coins fit the queue of a slow link.
@@ -18,30 +19,30 @@ const (
 	// proofsReserved means that the part awaits its tickets, which will probably not suffice.
 	proofsReserved
 	proofsSending
-	proofStateCount
 )
 
 // proofWindow bounds the coins whose proofs a wallet sends at once, for all targets together. A run waits
 // for it without tickets. The run that frees it goes first, so the later ones need fewer proofs, or none.
 type proofWindow struct {
-	scheduler  *Scheduler
-	size       int
-	coinCounts [proofStateCount]int
-	wakeTimer  *engine.Timer
+	scheduler *Scheduler
+	// sending counts the coins in proofsSending, and reservedCount those in proofsReserved.
+	sending       flow.Window
+	reservedCount int
+	wakeTimer     *engine.Timer
 	// firstReplyDelay is how long the latest proofs took to their first reply.
 	firstReplyDelay time.Duration
 }
 
 // getPartSize returns the most coins of a part that needs proofs.
-func (w *proofWindow) getPartSize() int { return max(w.size/2, datagramPartCoins) }
+func (w *proofWindow) getPartSize() int { return max(w.sending.GetSize()/2, datagramPartCoins) }
 
 func (w *proofWindow) canReserve(coinCount int) bool {
-	return w.coinCounts[proofsReserved]+w.coinCounts[proofsSending]+coinCount <= w.size
+	return w.reservedCount+coinCount <= w.sending.GetRoom()
 }
 
 // canSend ignores the reservations, since a slow relay must not stop the parts that have their tickets.
 func (w *proofWindow) canSend(coinCount int) bool {
-	return w.coinCounts[proofsSending]+coinCount <= w.size
+	return coinCount <= w.sending.GetRoom()
 }
 
 // setState moves p to state. If that frees coins, the waiting runs continue soon.
@@ -49,8 +50,20 @@ func (w *proofWindow) setState(p *part, state proofState) {
 	if p.proofState == state {
 		return
 	}
-	w.coinCounts[p.proofState] -= len(p.coins)
-	w.coinCounts[state] += len(p.coins)
+	switch p.proofState {
+	case proofsReserved:
+		w.reservedCount -= len(p.coins)
+	case proofsSending:
+		w.sending.Cancel(len(p.coins))
+	case proofsNone:
+	}
+	switch state {
+	case proofsReserved:
+		w.reservedCount += len(p.coins)
+	case proofsSending:
+		w.sending.Acquire(len(p.coins))
+	case proofsNone:
+	}
 	if p.proofState = state; state == proofsNone && !w.wakeTimer.IsPending() {
 		w.wakeTimer = w.scheduler.rpc.Engine.StartTimer(0, w.wakeRuns)
 	}
@@ -66,11 +79,10 @@ func (w *proofWindow) wakeRuns() {
 
 // resize follows the proofs of coinCount coins, which were answered or given up after delay.
 func (w *proofWindow) resize(coinCount int, delay time.Duration) {
-	if delay < maxPartDelay+2*w.scheduler.rpc.GetMinRoundTrip() {
-		w.size = min(w.size+coinCount, maxProofWindow)
-	} else {
-		w.size = max(w.size/2, minProofWindow)
-	}
+	caller := w.scheduler.rpc
+	now := caller.Engine.Now()
+	w.sending.Release(coinCount, delay >= maxPartDelay+2*caller.GetMinRoundTrip(), now-delay, now)
+	w.sending.Acquire(coinCount) // The part keeps its state until setState.
 }
 
 // expectsProofs reports whether fewer than a quorum of the serving issuers have confirmed c.

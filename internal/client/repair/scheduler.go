@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -26,7 +27,9 @@ func (r *Scheduler) findOrAddTarget(server coin.ServerIndex) *target {
 		if len(r.targets) > 0 {
 			t.proofWindow = r.targets[0].proofWindow
 		} else {
-			t.proofWindow = &proofWindow{scheduler: r, size: initialProofWindow}
+			t.proofWindow = &proofWindow{
+				scheduler: r, sending: flow.NewWindow(minProofWindow, initialProofWindow, maxProofWindow),
+			}
 		}
 		index, r.targets = len(r.targets), append(r.targets, t)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
@@ -11,7 +12,8 @@ import (
 
 const (
 	// minReplyWait is the least time for which a pass with a quorum of replies waits for the others.
-	minReplyWait = 25 * time.Millisecond
+	// It doubles with each such pass, up to maxReplyWait.
+	minReplyWait, maxReplyWait = 25 * time.Millisecond, 3200 * time.Millisecond
 	// unqueuedRoundTrips is how many minimum round trips a reply may take on a path without a queue. A server may first query its peers twice.
 	unqueuedRoundTrips = 5
 	// maxLossCount is how many passes in a row may end early without a quorum. Further silence is an outage, not a loss.
@@ -168,7 +170,8 @@ func (t *transfer) countAnswer(k *rpc.Call, reply *wire.Reply) {
 	p.assumesLoss = queueing < minReplyWait && k.IsFirstDatagram() && !isOverloaded && (p.hasQuorum() || !isOutage)
 	p.isQueued = queueing >= minReplyWait && !t.usesStream()
 	p.expectedLatency = max(p.expectedLatency, t.manager.rpc.GetFarthestRoundTrip())
-	wait := max(minReplyWait<<min(t.quorumPassCount, 7), min(elapsed/2, minRoundTrip))
+	wait := flow.Backoff{Min: minReplyWait, Max: maxReplyWait}.ComputeDelay(t.quorumPassCount)
+	wait = max(wait, min(elapsed/2, minRoundTrip))
 	if isOverloaded {
 		wait = max(wait, minFirstTimeout)
 	}

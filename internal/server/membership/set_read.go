@@ -3,6 +3,7 @@ package membership
 import (
 	"time"
 
+	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
@@ -63,7 +64,8 @@ func (t *Table) BeginRecovery(s *step.Step, reason string) {
 	t.setRead = setRead{initialSet: t.lineage.Set}
 	t.startPass(s)
 	if t.lineage.UnservedCount > 0 {
-		t.setRead.retryAt += min(minIncarnationDelay<<min(t.lineage.UnservedCount-1, 10), maxIncarnationDelay)
+		backoff := flow.Backoff{Min: minIncarnationDelay, Max: maxIncarnationDelay}
+		t.setRead.retryAt += backoff.ComputeDelay(int(t.lineage.UnservedCount) - 1)
 		t.nextWaitLogAt = t.setRead.retryAt + minLoggedWait
 	}
 }
