@@ -62,6 +62,9 @@ since a restored host would otherwise repeat the repairs of every recovery since
 | The first listing, which sorts the names | 0.02 s | 0.37 s |
 | Loading every wallet once, in random order | 6.7 s, peak 709 MB | 81 s, 463 MB live, peak 1,219 MB |
 
+`lodestone wallet serve` on the same two cores, with a million wallets of 30 coins and no running server, answered its first balance request after 1.7, 1.4 and 1.6 s, at a peak of 410 MB.
+The start that first indexed that directory took 24 s, and 975 MB. A storm on a million wallets was not run.
+
 A load takes 46 µs of CPU time. Half of it is two replays of the ledger: the store keeps a second copy, from which it derives the summary and the index.
 That keeps both exact for whatever is stored, also for a closed account's second client.
 
