@@ -1,6 +1,7 @@
 package walletstore
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 
@@ -20,6 +21,8 @@ const (
 type batch struct {
 	store *Store
 	queue
+	// err is the result of the commit for store, after publish.
+	err error
 }
 
 // hasCreation reports whether b creates its wallet, which also changes rows of others.
@@ -31,7 +34,7 @@ func (d *Database) takeBatches() (batches []batch) {
 	batches = make([]batch, 0, len(d.awaited)+hintCount)
 	for _, store := range append(d.awaited, d.hinted[:hintCount]...) {
 		if store.queue.isAwaited || store.queue.isHinted {
-			batches, store.queue = append(batches, batch{store, store.queue}), queue{}
+			batches, store.queue = append(batches, batch{store: store, queue: store.queue}), queue{}
 			store.isCommitting, d.committing = true, append(d.committing, store)
 		}
 	}
@@ -65,4 +68,47 @@ func (d *Database) commit(batches []batch) error {
 		d.Catalog.applyUpdates(updates)
 	}
 	return err
+}
+
+// publish ends the commit of b, which failed with commitErr unless that is nil.
+// The caller is the writer and holds the mutex of the Database.
+func (b *batch) publish(commitErr error) {
+	s := b.store
+	s.isCommitting, b.err = false, cmp.Or(commitErr, s.DamageErr())
+	if b.err == nil && len(b.changes) > 0 {
+		s.syncedID.Store(s.header.lastID)
+	}
+}
+
+// startCallbacks runs the callbacks of b on another goroutine, so that one wallet's lock does not hold up the
+// others' commits. The caller is the writer.
+func (b *batch) startCallbacks() {
+	s, err := b.store, b.err
+	s.callbackMutex.Lock()
+	defer s.callbackMutex.Unlock()
+	for _, done := range b.callbacks {
+		s.callbacks = append(s.callbacks, func() { done(err) })
+	}
+	if err == nil && len(b.changes) > 0 && s.OnCommit != nil {
+		s.callbacks = append(s.callbacks, s.OnCommit)
+	}
+	if len(s.callbacks) > 0 && !s.isCallingBack {
+		s.isCallingBack = true
+		s.database.workers.Go(s.runCallbacks)
+	}
+}
+
+func (s *Store) runCallbacks() {
+	for {
+		s.callbackMutex.Lock()
+		callbacks := s.callbacks
+		s.callbacks, s.isCallingBack = nil, len(callbacks) > 0
+		s.callbackMutex.Unlock()
+		if len(callbacks) == 0 {
+			return
+		}
+		for _, callback := range callbacks {
+			callback()
+		}
+	}
 }

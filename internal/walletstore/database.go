@@ -1,7 +1,6 @@
 package walletstore
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -45,6 +44,8 @@ type Database struct {
 	// workers counts the goroutines that commit or run callbacks. An idle Database has none.
 	workers sync.WaitGroup
 	failed  chan struct{}
+	// currentErr is the result of Err, which every request calls. It changes under mutex.
+	currentErr atomic.Pointer[error]
 	// keyFileMutex keeps the directory locked while the key file or the rollback record is replaced.
 	keyFileMutex sync.Mutex
 
@@ -130,12 +131,10 @@ func (d *Database) Failed() <-chan struct{} { return d.failed }
 
 // Err returns [ErrClosed] after Close, an error that wraps [ErrStorage] after a failed commit, or nil.
 func (d *Database) Err() error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.isClosed {
-		return ErrClosed
+	if err := d.currentErr.Load(); err != nil {
+		return *err
 	}
-	return d.err
+	return nil
 }
 
 // Close syncs what is queued and releases the lock. It returns the error of any failed commit.
@@ -148,6 +147,7 @@ func (d *Database) Close() error {
 		return ErrClosed
 	}
 	d.isClosed = true
+	d.currentErr.Store(&ErrClosed)
 	d.releaseHints()
 	d.mutex.Unlock()
 	d.workers.Wait()
@@ -201,13 +201,21 @@ func (d *Database) runWriter() {
 			d.mutex.Lock()
 			if err != nil {
 				d.err = describeFailure(d.config.addRecoveryAdvice(err))
+				d.currentErr.CompareAndSwap(nil, new(d.err))
 				close(d.failed)
 			}
 		}
-		for _, batch := range batches {
-			batch.store.complete(batch.queue, cmp.Or(d.err, batch.store.DamageErr()))
+		commitErr := d.err
+		for index := range batches {
+			batches[index].publish(commitErr)
 		}
 		d.committing = fifo.Truncate(d.committing)
+		// Starting hundreds of goroutines under the mutex would hold up every request.
+		d.mutex.Unlock()
+		for index := range batches {
+			batches[index].startCallbacks()
+		}
+		d.mutex.Lock()
 	}
 	d.isWriting = false
 }

@@ -3,6 +3,7 @@ package walletstore
 import (
 	"cmp"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,9 @@ type Store struct {
 	// The mutex of database guards these fields.
 	queue        queue
 	isCommitting bool
+
+	// callbackMutex guards the fields of this group.
+	callbackMutex sync.Mutex
 	// callbacks are due. While isCallingBack, a goroutine runs them in order.
 	callbacks     []func()
 	isCallingBack bool
@@ -260,39 +264,4 @@ func (s *Store) writeContent(t transaction, initial *content) error {
 	s.header.lastID, s.header.baseSize = initial.lastID, computeBaseSize(initial.entries)
 	t.countWallet(s.number)
 	return s.appendEntries(t, initial.entries)
-}
-
-// complete publishes the commit of committed, which failed with err unless that is nil. It
-// runs the callbacks on another goroutine, so that one wallet's lock does not hold up the
-// others' commits. The caller is the writer and holds the mutex of the Database.
-func (s *Store) complete(committed queue, err error) {
-	s.isCommitting = false
-	for _, done := range committed.callbacks {
-		s.callbacks = append(s.callbacks, func() { done(err) })
-	}
-	if err == nil && len(committed.changes) > 0 {
-		s.syncedID.Store(s.header.lastID)
-		if s.OnCommit != nil {
-			s.callbacks = append(s.callbacks, s.OnCommit)
-		}
-	}
-	if len(s.callbacks) > 0 && !s.isCallingBack {
-		s.isCallingBack = true
-		s.database.workers.Go(s.runCallbacks)
-	}
-}
-
-func (s *Store) runCallbacks() {
-	for {
-		s.database.mutex.Lock()
-		callbacks := s.callbacks
-		s.callbacks, s.isCallingBack = nil, len(callbacks) > 0
-		s.database.mutex.Unlock()
-		if len(callbacks) == 0 {
-			return
-		}
-		for _, callback := range callbacks {
-			callback()
-		}
-	}
 }
