@@ -26,6 +26,9 @@ Three of 92 ranges still needed a second round: a distant source had the record 
 
 One round of vouching and one of comparison take 0.66 s.
 
+**Slow disks.** Each reply waits for its peer's sync. A catch-up skips peers that announce slow syncs while 16 others serve, as it skipped them for most ranges of a large table by their backlog.
+Beside 8 disks of 700 ms, a test's recovery then ends within one such sync, and otherwise takes two or more. The cost: such a peer's lone newer record, beyond the rollback bound, is left to anti-entropy's alert.
+
 **A false source** used to cost each of its ranges a timeout, and the retry could draw it again. Smaller ranges made that frequent: a trace's recovery took 6 s.
 A source whose full list lacks its own digest is now replaced at once, and a retry takes another source.
 

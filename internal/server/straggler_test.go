@@ -81,3 +81,41 @@ func TestPauseDoesNotExtendTheWaitForALostReply(t *testing.T) {
 		t.Errorf("catch-up ended %v after a pause of %v, expected at most %v", duration, pause, limit)
 	}
 }
+
+// measureCatchUpBesideSlowDisks returns how long the target recovers while slowCount of its 24 peers announce slow syncs.
+// Their reports and heartbeats arrive after syncTime.
+func measureCatchUpBesideSlowDisks(t *testing.T, slowCount coin.ServerIndex, syncTime time.Duration) time.Duration {
+	t.Helper()
+	f := newSharedStoreFleet(t, coin.MaxServers, 1, computeCurrentState)
+	startedAt, target := f.now, f.startNode(0, f.openEmptyStore(0))
+	delayed := map[time.Duration][]func(){}
+	f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
+		if to != 0 || from > slowCount {
+			return false
+		}
+		dueAt := f.now + syncTime
+		if ping := parseAs[*wire.Ping](data); ping != nil {
+			ping.Overload.SyncDelay = wire.ConvertSyncDelay(syncTime)
+			data, dueAt = wire.EncodePeerMessage(ping), f.now
+		}
+		delayed[dueAt] = append(delayed[dueAt], func() { target.HandlePeerMessages(from, [][]byte{data}) })
+		return true
+	}
+	for target.GetStatus().Phase != PhaseServing && f.now-startedAt < time.Minute {
+		f.runSteps(1)
+		for _, deliver := range delayed[f.now] {
+			deliver()
+		}
+	}
+	return f.now - startedAt
+}
+
+func TestCatchUpSkipsSlowDisksOnlyBeside16OtherPeers(t *testing.T) {
+	const syncTime = 700 * time.Millisecond
+	if duration := measureCatchUpBesideSlowDisks(t, 8, syncTime); duration >= syncTime {
+		t.Errorf("catch-up took %v beside 8 slow disks, expected less than their sync of %v", duration, syncTime)
+	}
+	if duration := measureCatchUpBesideSlowDisks(t, 9, syncTime); duration < 2*syncTime {
+		t.Errorf("catch-up took %v beside 9 slow disks, expected it to await two of their syncs of %v", duration, syncTime)
+	}
+}

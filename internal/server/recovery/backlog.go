@@ -16,7 +16,24 @@ func (b *backlogs) selectShortest(peers quorum.Set, count, excess int) quorum.Se
 	return selectLowest((*[coin.MaxServers]int)(b), peers, count, excess)
 }
 
-// findOverloaded returns the peers of serving that would slow catch-up down to their own rate. More than a recovery quorum remains.
+// getMinFastPeerCount returns how many serving peers a catch-up keeps when it skips slower ones: more than a recovery quorum.
+func getMinFastPeerCount(size quorum.Size) int { return (size.Quorum() + size.FastQuorum() + 1) / 2 }
+
+// findOverloaded returns the peers of serving that would slow catch-up down to their own rate.
 func (b *backlogs) findOverloaded(size quorum.Size, serving quorum.Set) quorum.Set {
-	return serving &^ b.selectShortest(serving, (size.Quorum()+size.FastQuorum()+1)/2, maxBacklogExcess)
+	return serving &^ b.selectShortest(serving, getMinFastPeerCount(size), maxBacklogExcess)
+}
+
+// findSlowDisks returns the peers that announce slow syncs, for which each of their replies waits.
+// It returns 0 unless enough other peers of vouchers serve.
+func (c *CatchUp) findSlowDisks(vouchers quorum.Set) (slow quorum.Set) {
+	for peer := range c.members.Others.Members() {
+		if c.router.GetSyncDelay(peer) > 0 {
+			slow = slow.With(peer)
+		}
+	}
+	if (vouchers & c.members.GetServingPeers() &^ slow).Len() < getMinFastPeerCount(c.members.Size) {
+		return 0
+	}
+	return slow
 }

@@ -137,6 +137,9 @@ func (c *CatchUp) choosePeers(now time.Duration) quorum.Set {
 	}
 	peers := c.members.FindVouchers() &^ c.members.FindMigratingPeers()
 	missing := c.members.FindReachablePeers() &^ peers &^ c.stragglers
+	if missing != 0 {
+		missing &^= c.findSlowDisks(peers)
+	}
 	switch {
 	case !c.members.GetRecoveryQuorum().IsReached(peers, c.members.GetServingPeers()):
 		peers = 0

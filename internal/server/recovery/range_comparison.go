@@ -69,6 +69,7 @@ func (c *CatchUp) startComparison(
 	s *step.Step, blocks *blockRange, attempt int, peers, avoided quorum.Set,
 ) *rangeComparison {
 	if attempt == 0 {
+		peers &^= c.findSlowDisks(peers)
 		peers &^= c.backlogs.findOverloaded(c.members.Size, peers&c.members.GetServingPeers())
 	}
 	serving := peers & c.members.GetServingPeers()
