@@ -103,3 +103,17 @@ func TestSilentServerDelaysNoBatchOfACheck(t *testing.T) {
 		t.Errorf("%d of %d coins have the verdict of the 24 servers that answer", fracturedCount, coinCount)
 	}
 }
+
+func TestWaitIdleAfterATimedOutCallAwaitsNoDistantServer(t *testing.T) {
+	const timeout = 250 * time.Millisecond
+	f, isIdle := startFakeFleet(t, 1), false
+	f.delayServers(19, 2*time.Second, wire.Delays{})
+	f.receiveLargePayment(100)
+	f.runFor(fakeRoundTrip / 2)
+	f.client.WaitIdle(timeout, func() { isIdle = true })
+	f.runFor(timeout)
+	f.requireOwnedCount(101)
+	if !isIdle {
+		t.Errorf("WaitIdle still waits after its timeout of %v", timeout)
+	}
+}

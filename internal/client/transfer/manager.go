@@ -211,14 +211,20 @@ func reportOutcome(pending *intent, outcome Outcome) {
 }
 
 // WaitIdle calls done once no transfer is delivering to servers, or after timeout.
-// That restarts while a large transfer awaits distant servers, for at most maxDeliveryTime.
+// That restarts while a large transfer awaits distant servers, for at most maxDeliveryTime, unless the link is slow.
 func (m *Manager) WaitIdle(timeout time.Duration, done func()) {
-	m.waitIdleUntil(timeout, m.engine.Now()+maxDeliveryTime, done)
+	lastRestartAt := m.engine.Now() + maxDeliveryTime
+	// An undecided transfer means that its call has used up its own timeout.
+	if m.hasTransfer(func(t *transfer) bool { return t.undecidedCount > 0 }) {
+		lastRestartAt = 0
+	}
+	m.waitIdleUntil(timeout, lastRestartAt, done)
 }
 
 func (m *Manager) waitIdleUntil(timeout, lastRestartAt time.Duration, done func()) {
 	o := m.engine.StartOperation(timeout, func(err error) {
-		if err == nil && m.deliveringCount > 0 && m.engine.Now() < lastRestartAt && m.awaitsDistantServers() {
+		mayRestart := err == nil && m.deliveringCount > 0 && m.engine.Now() < lastRestartAt
+		if mayRestart && m.engine.GetSlowStreams() == 0 && m.hasTransfer((*transfer).awaitsDistantServers) {
 			m.waitIdleUntil(timeout, lastRestartAt, done)
 		} else {
 			m.engine.QueueCallback(done)
@@ -229,9 +235,10 @@ func (m *Manager) waitIdleUntil(timeout, lastRestartAt time.Duration, done func(
 	m.notifyIdleWaiters()
 }
 
-func (m *Manager) awaitsDistantServers() bool {
+// hasTransfer reports whether isSelected is true for a running transfer.
+func (m *Manager) hasTransfer(isSelected func(*transfer) bool) bool {
 	for _, pending := range m.intents {
-		if pending.transfer != nil && pending.transfer.awaitsDistantServers() {
+		if pending.transfer != nil && isSelected(pending.transfer) {
 			return true
 		}
 	}

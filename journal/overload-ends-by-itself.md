@@ -1,0 +1,54 @@
+# Overload that ends by itself
+
+## Problem
+
+Retries sustained the load that had caused them. `races` took 128 s to settle on four cores, and on two it made no progress at all.
+On 14 cores `six-at-peak` took 91 s, and each server left 45,000 rounds.
+
+[Virtual time with slow cores](../docs/benchmark.md#generated-workloads) showed the loops. In one run at 0.7 times the capacity, 74 of 6,327 payments were saved in the 31 s after the load.
+
+| Loop | Its share |
+|---|---|
+| A transfer that three servers had answered needed no admission, and was retransmitted about once a second. | 7.5 ballots a payment, and twice the requests that the sockets could take |
+| Every voter queried each waiting vote, at 24 reports a coin. The limit of 500 coins a second was no share of anything. | 30 to 50% of every core |
+| Each such query asked all peers to close the round, which voided the ballots that were still to come. | 20 to 50% |
+| A coordinator discarded endorsements after 1 s, which left the votes to those queries. | Not measured apart |
+
+## Decision
+
+**A wallet cannot know how many others retry, so the servers set the rate.** Every transmission without a quorum first asks one server, at a 25th of the cost.
+The request also waits in the same queue as the earlier ballots, so a slow fleet gets no copies.
+
+- Transfers with votes go first, three times. Undecidable ones then queue like new ones.
+- Without a quorum the gates admit a trickle, and afterwards double their rate, so the stalled payments do not arrive at once.
+- In an overload, background queries take a share of the ballots, and no round is closed. Uncontested ballots wait for certificates.
+- From 300 ballots a second, certificates also replace the queries of a fleet with fewer than 19 servers. That costs half a round trip.
+
+Rejected by reasoning: a longer backoff in the wallets. It delays every payment after an outage, and still does not bound the sum.
+
+## Figures
+
+Each is one run. Others changed the repairs and the links between the rows, so only large differences count, and the changes were not measured apart.
+
+| Run | Before | After |
+|---|---|---|
+| Virtual: twice the capacity for 2 s; ballots a payment | 2.1 | 1.3 |
+| Virtual: eight generated overloads with faults | Two that were traced had not drained after 30 s. | All drain. Three meet the limit of twice their work plus the settle target. |
+| `races` on four cores, settled, s | 128 | 19.0; 99% of the coins in 7.7 |
+| `six-at-peak` on 14 cores with admission alone: settled, s; payment p99, s; rounds left | 91; 35; 44,846 | 57; 8.8; 980 |
+
+## Timeouts
+
+| Finding | Change |
+|---|---|
+| A wallet gave up on a server whose syncs took 700 ms, and repaired each coin there. Three such servers were also the coordinators. | Servers announce their sync delay. Replies pass it on, slow ones rank last, and a quorum that can spare them does not await them. |
+| A wallet remembered an overload until its next poll. In virtual time the p99 was still 250 to 720 ms after 8 s, against 130. | It forgets one after 2 s, unless that has lasted 15 s. The p99 was back at 140 ms after 3 s. |
+| A timeout was four times a reply's whole latency, so one loss cost 1.9 s on a round trip of 310 ms. | It is four times the queueing. |
+| A wallet's first payment knows only the servers that it polls. | Replies name the fleet's round trip. A table for each server would not help that payment, and a `Client` has no spare bytes. |
+| The links' minimum round trip took a minute to follow a route change, which counted as a queue until then. | `flow.Baseline` rises once the lowest samples of four intervals agree. A queue's do not. |
+
+## What remains
+
+- After a reboot of 12 servers, each payment that had votes needs a new round, and often a repair. On distant servers the fleet then saves a fifth of its capacity until those are done, since repairs and queries do not yield enough.
+- A gate keeps admitting 60% of the recently served rate, so that large payments, which need no admission, cannot starve small ones. With sockets of 250 datagrams that keeps dropping ballots: up to 2.8 a payment.
+- On two cores `races` had not settled after 170 s, but advanced. The servers spent most of their time on the system calls of 600 links, not on retries.
