@@ -26,12 +26,13 @@ type storedServer struct {
 
 func (g *Group) loadState(encoded []byte, handled *[coin.MaxServers]uint32) error {
 	var state storedState
+	_, err := binary.Decode(encoded, binary.LittleEndian, &state)
 	if encoded == nil {
 		for server := range state.Servers {
 			// No AN is older than its server's first incarnation.
 			state.Servers[server].Handled = max(handled[server], 1)
 		}
-	} else if _, err := binary.Decode(encoded, binary.LittleEndian, &state); err != nil || state.Version != stateVersion {
+	} else if err != nil || state.Version != stateVersion {
 		return fmt.Errorf("the stored repair state has %d bytes and version %d, expected %d bytes and version %d",
 			len(encoded), state.Version, binary.Size(state), stateVersion)
 	}
@@ -51,7 +52,9 @@ func (g *Group) encodeState() []byte {
 	state := storedState{Version: stateVersion, AuditStamp: uint32(g.engine.Ledger.GetAuditStamp())}
 	for _, entry := range g.engine.Ledger.GetEntries(g.engine.Size) {
 		if entry.Kind == ledger.EntryChecked {
-			state.Servers[entry.Server] = storedServer{Handled: entry.Incarnations, Claimed: entry.Stamp, ClaimEpoch: entry.Reference}
+			state.Servers[entry.Server] = storedServer{
+				Handled: entry.Incarnations, Claimed: entry.Stamp, ClaimEpoch: entry.Reference,
+			}
 		}
 	}
 	for server := range state.Servers {

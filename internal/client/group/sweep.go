@@ -71,7 +71,7 @@ type server struct {
 	// scan lists the coins that are unconfirmed in their accounts. isScanDue asks for another.
 	scan      Selection
 	isScanDue bool
-	// sweptCount counts the unfinished coins of the sweep, and submittedCount those that are unconfirmed in their accounts.
+	// sweptCount counts the unfinished coins of the sweep, and submittedCount those from their accounts.
 	sweptCount, submittedCount int
 }
 

@@ -9,6 +9,9 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
+// maxSampledCoins bounds the time for which a balance holds the lock of a merchant's account.
+const maxSampledCoins = 4096
+
 // HostView is what the ledgers of a host's accounts know of the recoveries, which the host applies for them.
 // It is immutable once published. An account stores none of it, so its own entries err towards repeating a repair.
 type HostView struct {
@@ -54,15 +57,21 @@ func (l *Ledger) findSuspectServers(id coin.ID, held holding) quorum.Set {
 	return l.unconfirmedServers[id] | l.hostView.Load().FindServersAtRisk(held.stamps)
 }
 
-// CountSuspect returns the number of coins with any unconfirmed server. While a
-// host repairs a recovery that concerns l, it reads every holding.
+// CountSuspect returns the number of coins with any unconfirmed server. While a host
+// repairs a recovery that concerns l, that is an estimate if l has over maxSampledCoins.
 func (l *Ledger) CountSuspect() (count int) {
 	if l.hostView == nil || l.hostView.Load().FindServersAtRisk(l.newestStamps) == 0 {
 		return len(l.unconfirmedServers)
 	}
+	sampledCount := 0
 	for id, held := range l.holdings {
 		if l.findSuspectServers(id, held) != 0 {
 			count++
+		}
+		sampledCount++
+		if sampledCount == maxSampledCoins {
+			estimate := int64(max(count, 1)) * int64(len(l.holdings)) / maxSampledCoins
+			return max(int(estimate), len(l.unconfirmedServers))
 		}
 	}
 	return count

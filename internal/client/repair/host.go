@@ -10,8 +10,8 @@ import (
 const (
 	// initialHostWindow is the number of parts with which a host's run starts.
 	initialHostWindow = 8
-	// maxPartsPerWorker parts may wait for each worker.
-	maxPartsPerWorker = 4
+	// maxPartsPerWorker parts may be with each worker, or wait for it.
+	maxPartsPerWorker = 5
 	// minHostReferralCount relays must call the target unreachable before a host leaves the others too.
 	minHostReferralCount = 3
 	// MaxSharedRefusalCount is the highest Coin.RefusalCount at which a coin shares a part with other accounts.
@@ -45,7 +45,7 @@ func NewHostScheduler(caller *rpc.Caller, holdings Holdings, options HostOptions
 // payments slow the repairs down to one worker, and no further, since the cause may be elsewhere.
 func (h *hostState) isCongested() bool {
 	w := &h.workers
-	return w.waiting.Len() > maxPartsPerWorker*w.limit || w.activeCount+w.waiting.Len() > 1 && h.isPaymentDelayed()
+	return w.partCount > maxPartsPerWorker*w.limit || w.partCount > 1 && h.isPaymentDelayed()
 }
 
 // getHost returns nil in a single wallet.

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/channel"
@@ -56,7 +57,9 @@ type part struct {
 	// expectsProofs means that the part has the backlog's proofCoins.
 	expectsProofs bool
 	// isOpen means that the part counts in its run's window.
-	usesStream, isOpen, isClosed bool
+	usesStream, isOpen bool
+	// A worker reads isClosed without the lock.
+	isClosed atomic.Bool
 }
 
 func (p *part) start(notice uint32) {
@@ -249,5 +252,5 @@ func (p *part) close() {
 	p.run.target.proofWindow.setState(p, proofsNone)
 	p.run.rpc.CloseCall(p.request)
 	p.timer.Stop()
-	p.isClosed = true
+	p.isClosed.Store(true)
 }

@@ -81,7 +81,8 @@ func (r *run) addRelays(first coin.ServerIndex) {
 	size := int(r.rpc.Engine.Size)
 	for _, candidates := range [...]quorum.Set{r.usableRelays & r.preferredRelays, r.usableRelays} {
 		for offset := range size {
-			if relay := coin.ServerIndex((int(first) + offset) % size); candidates.Has(relay) && len(r.relays) < r.maxRelayCount && !slices.Contains(r.relays, relay) {
+			relay := coin.ServerIndex((int(first) + offset) % size)
+			if candidates.Has(relay) && len(r.relays) < r.maxRelayCount && !slices.Contains(r.relays, relay) {
 				r.relays = append(r.relays, relay)
 			}
 		}
@@ -125,7 +126,8 @@ func (r *run) advance() {
 
 // refillBacklog lists the coins again once few parts remain, so that new coins do not wait for a lost result.
 func (r *run) refillBacklog() {
-	if !r.backlog.isEmpty() || r.window.GetInFlight() > 0 || len(r.parts) >= initialWindow || !r.isOutdated || r.hasFailed {
+	if !r.backlog.isEmpty() || r.window.GetInFlight() > 0 || len(r.parts) >= initialWindow ||
+		!r.isOutdated || r.hasFailed {
 		return
 	}
 	r.isOutdated = false

@@ -2,35 +2,40 @@ package repair
 
 import (
 	"example.com/lodestone/internal/client/engine"
-	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/workqueue"
 )
 
 // workerPool derives the secrets of large parts outside the lock, where they delay no payment.
 type workerPool struct {
-	limit, activeCount int
-	waiting            fifo.Queue[func()]
+	// limit is the number of workers, and partCount that of the parts which they derive or which wait for them.
+	limit, partCount int
+	// queue is nil before the first such part.
+	queue *workqueue.Queue
 }
 
 // derive calls work, and then done under the lock, unless p has ended.
 func (w *workerPool) derive(p *part, work, done func()) {
-	switch {
-	case p.isClosed:
 	// A host's seeds may have to be read from its disk.
-	case len(p.coins) < engine.MinParallelCount && p.run.target.scheduler.getHost() == nil:
+	if len(p.coins) < engine.MinParallelCount && p.run.target.scheduler.getHost() == nil {
 		work()
 		done()
-	case w.activeCount == w.limit:
-		w.waiting.Push(func() { w.derive(p, work, done) })
-	default:
-		w.activeCount++
-		p.run.rpc.Engine.RunUnlocked(work, func() {
-			w.activeCount--
-			for w.activeCount < w.limit && w.waiting.Len() > 0 {
-				w.waiting.Pop()()
-			}
-			if !p.isClosed {
+		return
+	}
+	e := p.run.rpc.Engine
+	if w.queue == nil {
+		w.queue = workqueue.New(func(run func()) { e.Config.Host.AfterFunc(0, run) }, w.limit)
+	}
+	w.partCount++
+	w.queue.Push(func() {
+		if !p.isClosed.Load() {
+			work()
+		}
+		// The worker takes its next part without waiting for the lock.
+		e.RunUnlocked(func() {}, func() {
+			w.partCount--
+			if !p.isClosed.Load() {
 				done()
 			}
 		})
-	}
+	})
 }
