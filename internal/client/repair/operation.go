@@ -167,7 +167,7 @@ func (r *repairOperation) isQueued(targets quorum.Set) bool {
 
 // scheduleCheck ends the round soon once the scheduler has no work on the targets, and otherwise if it makes no progress.
 func (r *repairOperation) scheduleCheck() {
-	delay := flow.Backoff{Min: roundTimeout, Max: maxRoundTimeout}.ComputeDelay(int(r.queuedRoundCount) - 1)
+	delay := flow.Backoff{Min: roundTimeout, Max: maxRoundTimeout}.ComputeDelay(r.queuedRoundCount - 1)
 	if r.isSchedulerIdle() {
 		delay = minRoundDelay * (1<<r.idleRoundCount - 1)
 	}

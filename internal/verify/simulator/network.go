@@ -129,11 +129,12 @@ func (n *network) sendReply(from coin.ServerIndex, packet wire.Packet) {
 		w.mixDigest(int(from), int(port), len(packet.Data))
 		for envelope := range wire.ParseEnvelopes(packet.Data) {
 			w.checker.beginReply(envelope.Frame)
-			if port == attackerPort {
+			switch port {
+			case attackerPort:
 				w.attacker.handleEnvelope(envelope)
-			} else if port == hostPort {
+			case hostPort:
 				w.host.handleEnvelope(envelope)
-			} else {
+			default:
 				w.findWallet(port).handleEnvelope(envelope)
 			}
 		}

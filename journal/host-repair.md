@@ -1,0 +1,80 @@
+# A host is one client
+
+## Problem
+
+Each account of a host polled two servers and repaired its own coins. After one server's restore, a host with 120,000 accounts
+failed 40 to 82% of its payments and healed in 49 to 60 s: its socket readers derived proofs, and the kernel dropped votes.
+Accounts that poll also cannot be evicted.
+
+## One scheduler
+
+`client/group` has an `Engine`, a `Caller`, a `Subscriber` and the same `repair.Scheduler` as a wallet. The scheduler sees its coins through
+`repair.Holdings`, which a wallet implements with its ledger and a host with a bounded set of pending coins. The host's own ledger has
+only the handled incarnations. It has no key coin, so every request falls to HPKE, and the scheduler offers no key shares.
+With key shares left on, `TestTenantReadsNothingOfOtherAccounts` opens the fix with the shares of the tenant's own coin.
+
+Accounts read the handled incarnations through one atomic pointer, and store none. An account's own ledger therefore
+errs towards repetition, so a copy of it, or a closed account's payout, needs nothing from the host.
+
+## What a repair stores
+
+Only the last option was built. The sizes are for 1.2 million coins in 600,000 accounts.
+
+| Option | Writes | Why not |
+|---|---|---|
+| An entry in each account's ledger | 600,000 rows, each after a load | It is the cost that the design removes. |
+| A row for each part, with its passing versions | 1,200 rows, about 10 MB | A loaded ledger and a second rollback must find a coin's row. That needs a map of about 40 MB, or 1 GB after a wipe of 30 million, and a rule for dropping rows. |
+| A row for a range of stamps | 1 row | It confirms the refused coins in that range. |
+| **A range of stamps, after each refused coin is stored in its account** | 1 row of 2.1 KB, about three times a sweep | Chosen. |
+
+A sweep is open, with its horizon, in the same row as the incarnation that caused it. It ends only when every selected coin has passed
+with a current reply, is spent, or is synced in its account as unconfirmed. The range then confirms no refused coin.
+
+A second rollback loses a repair only if its horizon is at or below that repair's stamp. The row keeps, for each finished sweep, its
+horizon and the stamp after its last fix. A horizon below that stamp is lowered to the sweep's. That selects every coin that the sweep
+repaired, since a coin's indexed stamps never fall. Beyond eight sweeps the oldest are merged, which only selects more.
+
+The price is repetition. A snapshot from the middle of a sweep repeats all of it, and so does a host that restarts in one: seconds after
+a restore, and minutes after a wipe. An account sees no rows, so all its coins at risk are `suspect` until the whole sweep ends.
+
+Coins that are unconfirmed in an account, as after a missed ballot, do cost an entry there. One worker loads those accounts.
+
+## Races
+
+Each has a safeguard marker, and a test that fails without it.
+
+| Race | Rule |
+|---|---|
+| An account saves a coin on an old reply while the sweep selects | The host publishes the recovery, takes each loaded account's lock once, syncs, and then selects. The test covers the sync, not the locks. |
+| A recovery arrives while a page is being read | The page is dropped, and the listing starts again. |
+| A recovery arrives between a fix and its account's entry | The account compares a count of recoveries, and submits the coin again. |
+| The host crashes after a refusal | The sweep ends only after the account's sync. |
+
+A coin whose tag differs from the issuers' voids every box of its part. It can do so three times, and then gets parts of its own.
+
+## Measurements
+
+`hosted-tenth` with a 28 s load, on 14 cores of a 32-core AMD EPYC machine whose other cores were overloaded. No payment failed.
+The earlier design took 3.3 s on 32 idle cores, with a p99 of 306 ms against a quiet 49.
+
+| Run | Healed, s | Quiet p99, ms | Storm p99, ms | Tickets |
+|---|---|---|---|---|
+| 1, with profiles | 1.67 | 28 | 74 | 3,564 |
+| 2, with a debug log | 1.93 | 22 | 65 | 3,588 |
+
+The four workers set the pace, at 12 µs of CPU time a coin. Listing, scheduling and confirming take under 2 µs.
+
+## What failed
+
+- A hosted `Repair` waited while its target made progress for any account, with a delay of 0. The simulator's hosted seeds ran for ever.
+- The barrier over all loaded accounts ran before every sync, and took 0.4 s of CPU time in one storm. Only a sweep's selection needs it.
+- A run followed the first relay that called the target unreachable. A host uses all 24, so one such relay would have ended every run.
+- The window grew to 96 parts that only waited for the four workers, so halving it changed nothing. It now also shrinks when over five parts wait for each.
+- A window that follows the payment delay alone would stay at its minimum whenever something else slows payments, such as the loss
+  of a near server. On a round trip of 300 ms that is about 3,000 coins a second. It therefore stops shrinking at one busy worker.
+- Dropping the `repair` events broke tenants that listen for them. A wallet with subscribers still gets them.
+
+## Left open
+
+- An audit has no stored position. A host that restarts more often than an audit takes, up to two hours, never finishes one.
+- Parts are sorted by coin ID within pages of 32,768 coins, not overall. Few of them can be installed while the target still loads.
