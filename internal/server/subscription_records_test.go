@@ -122,3 +122,22 @@ func TestDamageCostsOnlyItsSubscriptionRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartAfterLostKeepalivesReachesTheWallets(t *testing.T) {
+	t.Parallel()
+	f, stored := newSubscribedFleet(t)
+	pollCount := f.countWalletPolls()
+	// A wallet that asks for a reply notices the outage, and goes on polling.
+	for _, w := range f.wallets {
+		w.isOffline = true
+	}
+	if f.runFor(2 * wire.PollInterval); f.countWalletPolls()-pollCount < 4*restartWalletCount {
+		t.Fatalf("%d polls were lost, expected 4 of each wallet", f.countWalletPolls()-pollCount)
+	}
+	for _, w := range f.wallets {
+		w.isOffline = false
+	}
+	f.restartServers(f.size.All().Without(repairTarget), stored)
+	f.wipeTarget()
+	f.awaitHeal(restartHealTimeout)
+}

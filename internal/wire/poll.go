@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math/bits"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -79,7 +80,7 @@ type Notice struct {
 	Serving quorum.Set
 	// IsSubscribed is false if the poll proved no coin, or the server has no room. Nothing is pushed then.
 	IsSubscribed bool
-	// NeedsPoll means that the server has restarted and does not know what the wallet needs. The wallet declines Repairs and polls.
+	// NeedsPoll means that the server has restarted, or has otherwise lost the subscription or its address. The wallet declines Repairs and polls.
 	NeedsPoll bool
 	// IsPushed means that the notice is not the answer to a poll.
 	IsPushed bool
@@ -106,7 +107,14 @@ type FixResult struct {
 // ComputeMaxPacketSize bounds the packet that carries n, in bytes.
 func (n *Notice) ComputeMaxPacketSize() int {
 	const maxVersionSize, ticketsOverhead = 10, 40
-	size := EmptyNoticeSize + NoticeItemSize*(len(n.Recoveries)+len(n.Repairs)+len(n.Results))
+	size := EmptyNoticeSize + NoticeItemSize*(len(n.Repairs)+len(n.Results))
+	// After a reboot of all servers, a bound for their 25 recoveries would leave no room for pushes.
+	for _, recovery := range n.Recoveries {
+		size++
+		for _, value := range [...]uint32{recovery.From, recovery.To, uint32(recovery.Horizon)} {
+			size += bits.Len32(value)/7 + 1
+		}
+	}
 	for index := range n.Repairs {
 		if repair := &n.Repairs[index]; repair.Tickets != nil {
 			size += ticketsOverhead + maxVersionSize*len(repair.Coins) + repair.Tickets.computeMaxTicketsSize()

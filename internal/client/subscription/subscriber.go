@@ -62,15 +62,14 @@ const (
 	causeTimeout
 )
 
-// pollState is that of a subscription's latest poll.
+// pollState holds the flags of a subscription's latest poll.
 type pollState uint8
 
 const (
-	pollUnanswered pollState = iota
-	// pollKeepalive has asked for no reply, and has had none.
-	pollKeepalive
+	// pollKeepalive asks for no reply. The server goes on pushing under the last poll that did.
+	pollKeepalive pollState = 1 << iota
 	pollAnswered
-	// pollAuditDue is answered with a stamp that makes the audit due, which the next answers must confirm.
+	// pollAuditDue means that the answer's stamp makes the audit due, which the next answers must confirm.
 	pollAuditDue
 )
 
@@ -94,7 +93,7 @@ type subscription struct {
 }
 
 // isConfirmed reports whether the server has answered the latest poll that asked for a reply.
-func (sub *subscription) isConfirmed() bool { return sub.state != pollUnanswered }
+func (sub *subscription) isConfirmed() bool { return sub.state != 0 }
 
 // getLatestPoll returns nil before the first.
 func (sub *subscription) getLatestPoll() *rpc.Call {
@@ -227,7 +226,7 @@ func (s *Subscriber) poll(cause pollCause) {
 	}
 	poll.Recent = s.rpc.Engine.Ledger.ListRecentCoins()
 	isIdle := cause == causeTimer && !hasNews && poll.Pending|poll.Busy == 0 && !s.rpc.Engine.Config.IsHost &&
-		primary.state != pollAuditDue && backup.state != pollAuditDue
+		(primary.state|backup.state)&pollAuditDue == 0
 	// The ID spreads the replies of wallets that started together.
 	phase, handled := (s.sequence+s.id)%keepalivePeriod, s.rpc.Engine.Ledger.ListHandled()
 	poll.IsKeepalive = isIdle && primary.isConfirmed() && poll.Handled == handled && phase != 0
@@ -280,8 +279,13 @@ func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 
 func (s *Subscriber) sendPoll(sub *subscription, poll wire.Poll) {
 	sub.retryTimer.Stop()
+	//safeguard:false keepalive-closes-no-earlier-poll
+	if sub.state&pollKeepalive != 0 {
+		s.rpc.CloseCall(sub.getLatestPoll())
+		sub.polls = slices.Delete(sub.polls, len(sub.polls)-1, len(sub.polls))
+	}
 	s.closeOldPolls(sub)
-	sub.coveredStamp, sub.state, poll.Cookie = poll.Stamps.Vote, pollUnanswered, sub.cookie
+	sub.coveredStamp, sub.state, poll.Cookie = poll.Stamps.Vote, 0, sub.cookie
 	if poll.IsKeepalive {
 		sub.state = pollKeepalive
 	}
@@ -337,7 +341,7 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		return
 	}
 	s.deliverResults(k, reply.Notice)
-	notice, isAnswer := reply.Notice, k == sub.getLatestPoll() && (sub.state == pollUnanswered || sub.state == pollKeepalive && !reply.Notice.IsPushed)
+	notice, isAnswer := reply.Notice, k == sub.getLatestPoll() && (sub.state == 0 || sub.state == pollKeepalive && !reply.Notice.IsPushed)
 	if notice.NeedsPoll {
 		sub.cookie = 0
 		s.handlePollRequest(k.Server, notice)
@@ -349,9 +353,10 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	}
 	if isAnswer {
 		s.echoCookie(sub, notice.Cookie)
-		sub.state, sub.failureCount, s.lateReplyDelay = pollAnswered, 0, min(s.lateReplyDelay, 2*delay)
+		s.endBackoff(sub)
+		sub.state, sub.failureCount, s.lateReplyDelay = sub.state|pollAnswered, 0, min(s.lateReplyDelay, 2*delay)
 		if dueStamp := s.rpc.Engine.Ledger.GetAuditStamp(); dueStamp != 0 && reply.Stamp >= dueStamp {
-			sub.state = pollAuditDue
+			sub.state |= pollAuditDue
 		}
 		sub.retryTimer.Stop()
 		for _, poll := range sub.polls {
@@ -414,15 +419,22 @@ func (s *Subscriber) deliverResults(k *rpc.Call, notice *wire.Notice) {
 	s.scheduler.HandleAnswer(k.Server, notice.Held, subscribed, k.SentAt)
 }
 
+// endBackoff precedes the answer for answered. If both subscriptions were backing off, an outage has ended,
+// so the other one starts its timeouts again.
+func (s *Subscriber) endBackoff(answered *subscription) {
+	for index := range s.subscriptions {
+		other := &s.subscriptions[index]
+		if other != answered && min(answered.failureCount, other.failureCount) >= pollsPerServer {
+			answered.failureCount, other.failureCount = 0, 0
+			other.retryTimer.Stop()
+			s.transmitPoll(other)
+		}
+	}
+}
+
 // echoCookie repeats the latest poll of sub with cookie, if that is new. Until then the server may push only a few notices.
 func (s *Subscriber) echoCookie(sub *subscription, cookie uint32) {
-	if cookie == 0 || cookie == sub.cookie {
-		return
-	}
-	if sub.state == pollKeepalive {
-		// That poll is released. The next one is as small as an echo.
-		sub.cookie = cookie
-		s.schedulePoll(0)
+	if cookie == 0 || cookie == sub.cookie || sub.state&pollKeepalive != 0 {
 		return
 	}
 	poll := *sub.getLatestPoll().Request.Poll
@@ -473,9 +485,11 @@ func (s *Subscriber) noteHealingServers(recoveries []wire.Recovery) {
 	}
 }
 
-// handlePollRequest polls for a restarted server, unless the wallet's other server has just caused that.
+// handlePollRequest polls for a server that lacks the subscription, unless the wallet's other server has just caused that.
 func (s *Subscriber) handlePollRequest(server coin.ServerIndex, notice *wire.Notice) {
 	s.disruptedAt = s.rpc.Engine.Now()
+	// A server that pushes has ended any outage.
+	s.subscriptions[0].failureCount, s.subscriptions[1].failureCount = 0, 0
 	for _, repair := range notice.Repairs {
 		s.rpc.DeclineNotice(repair.ID, server)
 	}

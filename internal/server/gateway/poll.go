@@ -32,10 +32,11 @@ func (g *Gateway) HandlePoll(poll *wire.Poll, origin *route.Origin, view *View, 
 			notice.Recoveries = append(notice.Recoveries, g.view.describeRecovery(server, from))
 		}
 	}
+	isRepeated := false
 	if !origin.Route.IsRelayed() && (origin.IsKeyed || origin.Route.Endpoint.Stream != 0) {
-		g.subscribe(notice, poll, origin, now)
+		isRepeated = g.subscribe(notice, poll, origin, now)
 	}
-	if poll.IsKeepalive && !g.hasNews(notice, poll) {
+	if poll.IsKeepalive && (isRepeated || !g.hasNews(notice, poll)) {
 		return nil
 	}
 	return notice
@@ -51,14 +52,15 @@ func (g *Gateway) hasNews(notice *wire.Notice, poll *wire.Poll) bool {
 	isNews := func(recovery wire.Recovery) bool {
 		return !poll.IsBackup || poll.Stamps.IsAtRisk(recovery.Server, recovery.Horizon)
 	}
-	return notice.Cookie != 0 && notice.Cookie != poll.Cookie || slices.ContainsFunc(notice.Recoveries, isNews)
+	return notice.NeedsPoll || slices.ContainsFunc(notice.Recoveries, isNews)
 }
 
 // subscribe renews the subscription of origin, and completes notice.
-func (g *Gateway) subscribe(notice *wire.Notice, poll *wire.Poll, origin *route.Origin, now time.Duration) {
+// It reports whether poll repeats an earlier one, as the echo of a cookie does.
+func (g *Gateway) subscribe(notice *wire.Notice, poll *wire.Poll, origin *route.Origin, now time.Duration) bool {
 	s := g.subscriptions.findOrAdd(identifySender(origin), poll.Subscriber)
 	if s == nil {
-		return
+		return false
 	}
 	notice.IsSubscribed = true
 	if origin.Route.Endpoint.Stream == 0 {
@@ -67,6 +69,11 @@ func (g *Gateway) subscribe(notice *wire.Notice, poll *wire.Poll, origin *route.
 	// A retransmission or a replay changes nothing, and only repeats the answer.
 	isRenewal := s.isRestored || s.subscriber != poll.Subscriber || s.sequence < poll.Sequence
 	if isRenewal {
+		// The wallet keeps a keepalive open only until its next poll.
+		isUnknown := s.isRestored || s.polledAt == 0 || s.subscriber != poll.Subscriber ||
+			s.path.Endpoint != origin.Route.Endpoint
+		s.needsPoll = poll.IsKeepalive && (s.needsPoll || isUnknown)
+		notice.NeedsPoll = s.needsPoll
 		g.renewSubscription(s, poll, origin, now)
 		g.renewTargets(s, poll, notice.Recoveries, now)
 	}
@@ -76,7 +83,7 @@ func (g *Gateway) subscribe(notice *wire.Notice, poll *wire.Poll, origin *route.
 	}
 	g.queueSubscription(s, priorityNormal)
 	if poll.IsKeepalive || s.path.Endpoint != origin.Route.Endpoint || s.sequence != poll.Sequence {
-		return
+		return !isRenewal
 	}
 	g.addRepairNotices(notice, s, now)
 	s.addResults(notice, min(wire.MaxAmplification*origin.Size, wire.MaxDatagramSize))
@@ -84,6 +91,7 @@ func (g *Gateway) subscribe(notice *wire.Notice, poll *wire.Poll, origin *route.
 		// The answer has used this part of the poll's size.
 		s.path.Renew(s.path.Endpoint, s.path.Client, origin.Size-1-notice.ComputeMaxPacketSize()/wire.MaxAmplification)
 	}
+	return !isRenewal
 }
 
 // computeCookie returns a value other than 0 that only a receiver at endpoint can learn.
@@ -110,7 +118,10 @@ func (g *Gateway) renewSubscription(s *subscription, poll *wire.Poll, origin *ro
 	if s.subscriber == poll.Subscriber {
 		stamps.Vote = max(stamps.Vote, s.stamps.Vote)
 	}
-	s.subscriber, s.sequence, s.polledAt, s.session = poll.Subscriber, poll.Sequence, now, origin.Session
+	s.subscriber, s.sequence, s.polledAt = poll.Subscriber, poll.Sequence, now
+	if !poll.IsKeepalive || s.needsPoll {
+		s.session = origin.Session
+	}
 	s.isBackup, s.partner, s.isLarge, s.stamps = poll.IsBackup, poll.Partner, poll.IsLarge, stamps
 	s.isRestored, s.hasOpenRepair = false, hasOpenRepair
 	clear(s.recent[copy(s.recent[:], poll.Recent):])

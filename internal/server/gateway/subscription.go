@@ -43,6 +43,8 @@ type subscription struct {
 	hasOpenRepair bool
 	// isRestored means that an earlier process received the poll, and isUnjournaled that the journal lacks it.
 	isRestored, isUnjournaled bool
+	// needsPoll means that session is that of a keepalive, so that the wallet must send another poll.
+	needsPoll bool
 	// partnerProcess is the process of partner that has the wallet's other subscription, or 0 if that is unknown.
 	partnerProcess uint64
 	stamps         wire.Stamps
