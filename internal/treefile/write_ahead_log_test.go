@@ -324,3 +324,21 @@ func TestParallelWritersReadTheirOwnChangesAndUndoOnlyThose(t *testing.T) {
 		t.Errorf("%d tags with error %v, expected those of the 3 writers that succeeded", len(tags), err)
 	}
 }
+
+func TestPagesOfTwoInterruptedAppendsMakeNoRecord(t *testing.T) {
+	fileSystem, file, expected := createWithLog(t, rand.New(rand.NewPCG(10, 0)))
+	log, original := file.current.log, readContent(t, fileSystem)
+	mixed := slices.Clone(original)
+	for index, digit := range []string{"1", "2"} {
+		attempt := zeroPages(t, original)
+		commitRow(t, openWithLog(t, attempt), model{}, "a", strings.Repeat(digit, PageSize))
+		offset := log.getSlotOffset(log.Start + uint64(index))
+		copy(mixed[offset:], readContent(t, attempt)[offset:][:logSlotSize])
+	}
+	fileSystem = zeroPages(t, mixed)
+	requireRows(t, openFile(t, fileSystem), expected)
+	firstSlot := readContent(t, fileSystem)[log.getSlotOffset(log.Start):][:logSlotSize]
+	if slices.Max(firstSlot) != 0 {
+		t.Error("the first slot of the interrupted record is not erased")
+	}
+}
