@@ -48,7 +48,9 @@ func startPushingRelay(t *testing.T) *pushingRelay {
 			t.Fatal(err)
 		}
 		r.sealResult = func(incarnation uint32) []byte {
-			reply := wire.Reply{Op: wire.OpFix, Incarnations: incarnation, Results: []replica.Result{replica.ResultPass}}
+			reply := wire.Reply{
+				Op: wire.OpFix, Incarnations: incarnation, Results: []replica.Result{replica.ResultPass},
+			}
 			return session.SealReply(channel.Nonce{}, reply.Append(nil))
 		}
 	}
@@ -91,7 +93,8 @@ func TestResultFromBeforeARecoveryConfirmsNoPushedCoin(t *testing.T) {
 		}
 		r.runFor(wire.PollInterval + time.Second)
 		if count := r.client.GetBalance().Suspect; count != expectedCount {
-			t.Errorf("after incarnation %d, a result of 1 left %d suspect coins, expected %d", handled, count, expectedCount)
+			t.Errorf("after incarnation %d, a result of 1 left %d suspect coins, expected %d", handled, count,
+				expectedCount)
 		}
 	}
 }
@@ -102,7 +105,8 @@ func TestWalletAsksOnceItsRelayHasHeldAPushedFixForTooLong(t *testing.T) {
 	r.editNotice = func(notice *wire.Notice) { notice.Held = 1 << fakeTarget }
 	r.runFor(2 * wire.PollInterval)
 	if delay := r.collectedAt - fixedAt; delay < wire.MaxRepairWait {
-		t.Errorf("the wallet asked for tickets %v after its fix, expected after %v and within two polls", delay, wire.MaxRepairWait)
+		t.Errorf("the wallet asked for tickets %v after its fix, expected after %v and within two polls", delay,
+			wire.MaxRepairWait)
 	}
 }
 
@@ -126,7 +130,9 @@ func TestRunTakesACoinWhosePushedTicketsAreReplaced(t *testing.T) {
 	}
 	entries := r.client.GetEntries()
 	for _, version := range []coin.Version{pushedVersion, {Coin: pushedVersion.Coin + 1, Generation: 1}} {
-		entries = append(entries, Entry{Kind: EntrySaved, Version: version, Stamp: 100, UnconfirmedServers: 1 << fakeTarget})
+		entries = append(entries, Entry{
+			Kind: EntrySaved, Version: version, Stamp: 100, UnconfirmedServers: 1 << fakeTarget,
+		})
 	}
 	r.restartWith(entries)
 	r.runFor(wire.PollInterval)

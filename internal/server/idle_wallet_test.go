@@ -27,6 +27,7 @@ func TestIdleWalletExchangesAtMost330PacketsAnHour(t *testing.T) {
 	// The interval is drawn from the last second of wire.PollInterval.
 	hourlyPollCount := 2 * time.Hour.Seconds() / (wire.PollInterval.Seconds() - 0.5)
 	if rate := hourlyPollCount * float64(packetCount) / float64(pollCount); pollCount != 4*walletCount || rate > 330 {
-		t.Errorf("%d polls in %d packets make %.0f an hour, expected %d and at most 330", pollCount, packetCount, rate, 4*walletCount)
+		t.Errorf("%d polls in %d packets make %.0f an hour, expected %d and at most 330", pollCount, packetCount, rate,
+			4*walletCount)
 	}
 }

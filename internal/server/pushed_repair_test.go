@@ -104,7 +104,8 @@ func TestStormTakesTwoDatagramsForEachFixAndIsConfirmedByTheNextPoll(t *testing.
 	f.runFor(wire.PollInterval)
 	for _, w := range f.wallets {
 		if !w.isConfirmed() || w.requestCounts[wire.OpFix] != 1 || w.requestCounts[wire.OpCollect] != 0 {
-			t.Fatalf("wallet %d has the request counts %v, expected one confirmed fix and no collection", w.id, w.requestCounts)
+			t.Fatalf("wallet %d has the request counts %v, expected one confirmed fix and no collection", w.id,
+				w.requestCounts)
 		}
 	}
 }
@@ -161,6 +162,7 @@ func TestPushedRepairSurvivesTheLossOfItsRelay(t *testing.T) {
 	}
 	f.restoreTarget()
 	if f.awaitHeal(2 * time.Second); !hasRestarted || w.requestCounts[wire.OpCollect] == 0 {
-		t.Errorf("hasRestarted = %t with the request counts %v, expected a request after the restart", hasRestarted, w.requestCounts)
+		t.Errorf("hasRestarted = %t with the request counts %v, expected a request after the restart", hasRestarted,
+			w.requestCounts)
 	}
 }

@@ -46,7 +46,8 @@ type Poll struct {
 	Stamps  Stamps
 	// Cookie is that of the server's latest answer, or 0. It proves the wallet's address.
 	Cookie uint32
-	// Recent holds the coins that the wallet has received last, newest first. It is a standing request for their tickets.
+	// Recent holds the coins that the wallet has received last, newest first.
+	// It is a standing request for their tickets.
 	Recent []RecentCoin
 }
 
@@ -74,13 +75,15 @@ func (s Stamps) Merge(other Stamps) Stamps {
 	return Stamps{max(s.Vote, other.Vote), max(s.Repair, other.Repair), s.Repaired | other.Repaired}
 }
 
-// Notice answers a Poll, or is pushed later. It is a hint: it decides when a wallet repairs, never whether a fix is accepted.
+// Notice answers a Poll, or is pushed later. It is a hint: it decides when a wallet repairs,
+// never whether a fix is accepted.
 type Notice struct {
 	// Serving holds the servers that serve.
 	Serving quorum.Set
 	// IsSubscribed is false if the poll proved no coin, or the server has no room. Nothing is pushed then.
 	IsSubscribed bool
-	// NeedsPoll means that the server has restarted, or has otherwise lost the subscription or its address. The wallet declines Repairs and polls.
+	// NeedsPoll means that the server has restarted, or has otherwise lost the subscription or its address.
+	// The wallet declines Repairs and polls.
 	NeedsPoll bool
 	// IsPushed means that the notice is not the answer to a poll.
 	IsPushed bool
@@ -143,7 +146,8 @@ type RepairNotice struct {
 	Relays quorum.Set
 	// Wait is how long the answer to an OpCollect may take beyond the wallet's round trips.
 	Wait time.Duration
-	// Tickets is nil, or covers each of Coins with a quorum. Those are ascending, and from Poll.Recent or from ballots.
+	// Tickets is nil, or covers each of Coins with a quorum. Those are ascending,
+	// and from Poll.Recent or from ballots.
 	Coins   []coin.Version
 	Tickets *CollectReply
 }

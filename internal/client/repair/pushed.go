@@ -35,7 +35,8 @@ func (m *Manager) findPush(target coin.ServerIndex) *pushedRepair {
 	return p
 }
 
-// findPushTargets returns the targets whose results the pushed repairs of version await, or those of any coin if it is nil.
+// findPushTargets returns the targets whose results the pushed repairs of version await,
+// or those of any coin if it is nil.
 func (m *Manager) findPushTargets(version *coin.Version) (targets quorum.Set) {
 	for p := m.pushes; p != nil; p = p.next {
 		if version == nil || slices.Contains(p.fix.Request.Coins, *version) {
@@ -74,11 +75,14 @@ func (m *Manager) handleRepairNotice(notice wire.RepairNotice, relay coin.Server
 }
 
 // acceptPush sends the fix for the tickets of notice, and reports whether it did.
-func (m *Manager) acceptPush(notice *wire.RepairNotice, relay coin.ServerIndex, polledAt, acceptedAt time.Duration) bool {
+func (m *Manager) acceptPush(
+	notice *wire.RepairNotice, relay coin.ServerIndex, polledAt, acceptedAt time.Duration,
+) bool {
 	caller, e := m.scheduler.rpc, m.scheduler.rpc.Engine
 	details := m.selectPushedCoins(notice)
 	// A caller of Repair must not wait for a poll.
-	if details == nil || len(m.operations) > 0 || e.Now()-acceptedAt > maxPushAge || !m.scheduler.allowsPush(notice.Target) {
+	if details == nil || len(m.operations) > 0 || e.Now()-acceptedAt > maxPushAge ||
+		!m.scheduler.allowsPush(notice.Target) {
 		return false
 	}
 	tickets := newTicketSet(&m.scheduler, notice.Target, details)
@@ -112,7 +116,8 @@ func (m *Manager) selectPushedCoins(notice *wire.RepairNotice) []Coin {
 	details, isNeeded := make([]Coin, len(notice.Coins)), false
 	for index, version := range notice.Coins {
 		details[index] = m.scheduler.holdings.FindCoin(version.Coin)
-		if !m.scheduler.rpc.Engine.Ledger.IsHeld(version) || details[index].Version != version || details[index].RefusalCount > 0 {
+		if !m.scheduler.rpc.Engine.Ledger.IsHeld(version) || details[index].Version != version ||
+			details[index].RefusalCount > 0 {
 			return nil
 		}
 		isNeeded = isNeeded || details[index].Targets.Has(notice.Target)

@@ -32,15 +32,18 @@ func NewPacer() *Pacer {
 	return &Pacer{regulator: regulator{factor: 1}, credits: 1}
 }
 
-// Update adjusts the rate to load, and adds the credits of the time since the last call. It reports whether repairs load the fleet.
+// Update adjusts the rate to load, and adds the credits of the time since the last call.
+// It reports whether repairs load the fleet.
 func (p *Pacer) Update(load Load, now time.Duration) bool {
 	elapsed := now - p.updatedAt
 	p.updatedAt = now
 	// A repair loads the servers for about two cycles.
 	cycles := float64(elapsed) / float64(2*load.GetCycle()+queueBuildTime)
-	p.hasMetLimit = p.regulator.isActive(now) && (p.hasMetLimit || load.Ratio > slowStartRatio && p.regulator.factor > 1)
+	p.hasMetLimit = p.regulator.isActive(now) &&
+		(p.hasMetLimit || load.Ratio > slowStartRatio && p.regulator.factor > 1)
 	if load.Ratio < 1 && (p.hasMetLimit || p.regulator.factor < 1) {
-		// After its slow start the rate grows additively and shrinks multiplicatively, so that the relays' rates converge.
+		// After its slow start the rate grows additively and shrinks multiplicatively,
+		// so that the relays' rates converge.
 		cycles /= p.regulator.factor
 	}
 	p.regulator.update(load.Ratio, cycles, p.credits <= 0, now)

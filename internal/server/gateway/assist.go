@@ -6,7 +6,8 @@ import "time"
 // Most notices of an assisting server go to wallets that have already repaired, so a short lag is not worth them.
 const maxLag, idleDelay = 2 * time.Second, 200 * time.Millisecond
 
-// countBacklog returns the number of standing repairs that wait for this server alone, and not for their target to return.
+// countBacklog returns the number of standing repairs that wait for this server alone,
+// and not for their target to return.
 func (g *Gateway) countBacklog() (count int) {
 	for target := range g.reach.own.Members() {
 		count += g.targets[target].queue.countStanding(priorityNormal)

@@ -15,7 +15,8 @@ func TestBackupAssistsALaggingPrimaryAfterItsOwnNotices(t *testing.T) {
 	s.lagging = 1 << testPartner
 	s.recoverTarget(0)
 	if s.runFor(time.Second); !s.isLagging() || len(assisted.notices) > 0 {
-		t.Fatalf("with a long queue, IsLagging = %t and a backup got %d notices, expected true and 0", s.isLagging(), len(assisted.notices))
+		t.Fatalf("with a long queue, IsLagging = %t and a backup got %d notices, expected true and 0", s.isLagging(),
+			len(assisted.notices))
 	}
 	s.awaitAnswers(10*time.Second, append(own, assisted)...)
 	if s.runFor(time.Second); s.isLagging() {

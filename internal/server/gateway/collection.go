@@ -76,15 +76,20 @@ type collector struct {
 func (g *Gateway) collect(r *repair, asksAll bool, now time.Duration) {
 	issuers, unsent := g.chooseIssuers(r, asksAll), &g.collector.unsent
 	index := slices.IndexFunc(*unsent, func(c *collection) bool {
-		return c.asked == issuers && c.request.Target == r.target && len(c.request.Coins)+len(r.coins) <= wire.MaxCheckedCoins
+		return c.asked == issuers && c.request.Target == r.target &&
+			len(c.request.Coins)+len(r.coins) <= wire.MaxCheckedCoins
 	})
 	if index < 0 {
 		index = len(*unsent)
-		*unsent = append(*unsent, &collection{request: wire.IssueRequest{Target: r.target}, asked: issuers, isFinal: issuers == g.targets[r.target].issuers})
+		*unsent = append(*unsent, &collection{
+			request: wire.IssueRequest{Target: r.target}, asked: issuers,
+			isFinal: issuers == g.targets[r.target].issuers,
+		})
 	}
 	c := (*unsent)[index]
 	c.members = append(c.members, member{g.setState(r, stateCollecting, now), r.attempt})
-	c.request.Coins, c.request.Lengths = append(c.request.Coins, r.coins...), append(c.request.Lengths, uint16(len(r.coins)))
+	c.request.Coins = append(c.request.Coins, r.coins...)
+	c.request.Lengths = append(c.request.Lengths, uint16(len(r.coins)))
 }
 
 func (g *Gateway) sendCollections(out *Output, now time.Duration) {
@@ -101,7 +106,8 @@ func (g *Gateway) sendCollections(out *Output, now time.Duration) {
 	}
 	for _, c := range collector.unsent {
 		collector.lastID++
-		c.source, c.request.Exchange = &ticketSource{collector.lastID, g.view, now}, wire.Exchange{ID: collector.lastID, Epoch: g.view.Epoch}
+		c.source = &ticketSource{collector.lastID, g.view, now}
+		c.request.Exchange = wire.Exchange{ID: collector.lastID, Epoch: g.view.Epoch}
 		c.waiting, c.refusals = c.asked, make([]quorum.Set, len(c.request.Coins))
 		collector.sent, out.Orders = append(collector.sent, c), append(out.Orders, Order{c.asked, &c.request})
 	}
@@ -119,7 +125,8 @@ func (g *Gateway) HandleIssueReply(out *Output, from coin.ServerIndex, reply *wi
 	c := g.collector.sent[index]
 	c.waiting = c.waiting.Without(from)
 	c.isOver = c.isOver || c.waiting == 0
-	if reply.Epoch == c.request.Epoch && len(reply.Boxes) == len(c.members) && (len(reply.Refused) == 0 || int(slices.Max(reply.Refused)) < len(c.refusals)) {
+	if reply.Epoch == c.request.Epoch && len(reply.Boxes) == len(c.members) &&
+		(len(reply.Refused) == 0 || int(slices.Max(reply.Refused)) < len(c.refusals)) {
 		c.answered, c.replies[from] = c.answered.With(from), reply
 		for _, coinIndex := range reply.Refused {
 			c.refusals[coinIndex] = c.refusals[coinIndex].With(from)
@@ -250,8 +257,14 @@ func (c *collection) buildTickets(id uint64, index int, refusals []quorum.Set) *
 			}
 		}
 		if reply := c.replies[issuer]; len(omitted) < len(refusals) {
-			tickets = append(tickets, wire.BoxedTicket{Issuer: issuer, Process: uint32(reply.Process), Expiry: reply.Expiry, Box: reply.Boxes[index], Omitted: omitted})
+			tickets = append(tickets, wire.BoxedTicket{
+				Issuer: issuer, Process: uint32(reply.Process), Expiry: reply.Expiry, Box: reply.Boxes[index],
+				Omitted: omitted,
+			})
 		}
 	}
-	return &wire.CollectReply{State: wire.CollectTicketed, Repair: id, Collection: uint32(c.source.id), Epoch: c.request.Epoch, Answered: c.answered, Tickets: tickets}
+	return &wire.CollectReply{
+		State: wire.CollectTicketed, Repair: id, Collection: uint32(c.source.id), Epoch: c.request.Epoch,
+		Answered: c.answered, Tickets: tickets,
+	}
 }

@@ -26,7 +26,8 @@ func TestRepairsShareACollectionAndGetTheirOwnBoxes(t *testing.T) {
 	for index, w := range r.wallets {
 		requireEqual(t, "the number of tickets", len(w.tickets.Tickets), coin.MaxServers-1)
 		for _, boxed := range w.tickets.Tickets {
-			if boxed.Box != (ticket.Box{byte(index), byte(boxed.Issuer)}) || !slices.Equal(boxed.Omitted, []uint16{uint16(index)}) {
+			if boxed.Box != (ticket.Box{byte(index), byte(boxed.Issuer)}) ||
+				!slices.Equal(boxed.Omitted, []uint16{uint16(index)}) {
 				t.Fatalf("wallet %d got the ticket %+v", index, boxed)
 			}
 		}
@@ -77,7 +78,8 @@ func TestFaultyIssuerIsReplaced(t *testing.T) {
 			w := r.startRepair(1)
 			r.runFor(2 * lateDelay)
 			r.finishRepair(w)
-			if tickets := w.tickets.Tickets; len(tickets) < fleetSize.Quorum() || slices.ContainsFunc(tickets, func(boxed wire.BoxedTicket) bool { return boxed.Issuer == testIssuer }) {
+			if tickets := w.tickets.Tickets; len(tickets) < fleetSize.Quorum() ||
+				slices.ContainsFunc(tickets, func(boxed wire.BoxedTicket) bool { return boxed.Issuer == testIssuer }) {
 				t.Errorf("tickets = %v, expected a quorum without issuer %d", tickets, testIssuer)
 			}
 		})
@@ -134,7 +136,8 @@ func TestIssuerWithAQueuedLinkIsAskedOnlyIfNeeded(t *testing.T) {
 	w.request.Collect.Holders = fleetSize.All().Without(testTarget).Select(fleetSize.Quorum(), 0)
 	r.sendRequest(w, true)
 	r.runFor(stepTime)
-	requireEqual(t, "whether each order has the slow issuer", [...]bool{r.orders[0].Issuers.Has(testIssuer), r.orders[1].Issuers.Has(testIssuer)}, [...]bool{false, true})
+	requireEqual(t, "whether each order has the slow issuer",
+		[...]bool{r.orders[0].Issuers.Has(testIssuer), r.orders[1].Issuers.Has(testIssuer)}, [...]bool{false, true})
 }
 
 func TestLateReplyOfANeededIssuerCounts(t *testing.T) {
@@ -150,7 +153,8 @@ func TestLateReplyOfANeededIssuerCounts(t *testing.T) {
 
 func TestFewRefusedCoinsOfALargeRepairCauseNoSecondCollection(t *testing.T) {
 	const coinCount = 2 * wire.MaxSmallRepairCoins
-	for refusedCount, expected := range map[uint16]int{coinCount / maxUncoveredShare: 1, coinCount/maxUncoveredShare + 1: 2} {
+	const maxRefusedCount = coinCount / maxUncoveredShare
+	for refusedCount, expected := range map[uint16]int{maxRefusedCount: 1, maxRefusedCount + 1: 2} {
 		r := newTestRelay(t)
 		r.editReply = func(_ coin.ServerIndex, reply *wire.IssueReply) bool {
 			for index := range refusedCount {

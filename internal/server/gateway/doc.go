@@ -3,7 +3,8 @@
 // until the target pulls it, and repeats what the wallet has not answered. Start with [New].
 //
 // A repair is requested if a wallet has sent an OpCollect for it, and standing if it follows from a subscription.
-// A standing repair pushes the tickets of the subscription's recent coins, or else a notice that the wallet should ask.
+// A standing repair pushes the tickets of the subscription's recent coins,
+// or else a notice that the wallet should ask.
 //
 // The package has no coin state, no AN and no ticket key, can read neither tickets nor fixes, and may lose all of its
 // state. It does no I/O: it takes opened requests, a [View] and link measurements, and returns an [Output].

@@ -86,8 +86,9 @@ func (g *Gateway) forwardFixes(server coin.ServerIndex, linkQueueing, now time.D
 	room := 0
 	if allowance := int(t.status.Allowance); t.isReady {
 		// The allowance leaves over half a cycle, so that the target's payments wait behind no burst.
+		spread := int64(max(g.load.GetCycle()/2, min(t.replyDelay.GetSmoothed(), 4*g.load.GetCycle())))
 		//safeguard:replace relay-fixes-stay-within-allowance allowance-t.coinCounts[stateForwarded] => allowance
-		room = min(allowance-t.coinCounts[stateForwarded], 1+int(int64(allowance)*int64(relay.FlushInterval)/int64(max(g.load.GetCycle()/2, min(t.replyDelay.GetSmoothed(), 4*g.load.GetCycle())))))
+		room = min(allowance-t.coinCounts[stateForwarded], 1+int(int64(allowance)*int64(relay.FlushInterval)/spread))
 	}
 	var fixes []wire.RelayedFrame
 	for r := t.held.peek(); r != nil; r = t.held.peek() {
@@ -103,7 +104,9 @@ func (g *Gateway) forwardFixes(server coin.ServerIndex, linkQueueing, now time.D
 		}
 		room -= len(r.coins)
 		t.forwarded.Push(g.setState(r, stateForwarded, now))
-		fixes = append(fixes, wire.RelayedFrame{Kind: wire.RelayedPulledFix, Group: uint32(r.id >> 32), Client: uint32(r.id), Frame: r.frame})
+		fixes = append(fixes, wire.RelayedFrame{
+			Kind: wire.RelayedPulledFix, Group: uint32(r.id >> 32), Client: uint32(r.id), Frame: r.frame,
+		})
 	}
 	if len(fixes) > 0 {
 		g.forwarder.ForwardFixes(server, fixes)
@@ -147,7 +150,9 @@ func (g *Gateway) referStandingRepairs(t *target, now time.Duration) {
 }
 
 // HandleFixReplies returns the replies of target from to their wallets. It does not retain them.
-func (g *Gateway) HandleFixReplies(out *Output, from coin.ServerIndex, replies []wire.RelayedFrame, now time.Duration) {
+func (g *Gateway) HandleFixReplies(
+	out *Output, from coin.ServerIndex, replies []wire.RelayedFrame, now time.Duration,
+) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, reply := range replies {

@@ -28,7 +28,8 @@ func (f flood) start(r *testRelay) (refill func()) {
 		}
 	}
 	refill()
-	queueDelay := r.pacer.EstimateDelay(r.targets[testTarget].queue.requested[identifySender(&w.origin).getClass()].cost)
+	floodClass := identifySender(&w.origin).getClass()
+	queueDelay := r.pacer.EstimateDelay(r.targets[testTarget].queue.requested[floodClass].cost)
 	requireEqual(r.t, "whether the flood's queue exceeds 1s", queueDelay > time.Second, true)
 	return refill
 }

@@ -122,7 +122,8 @@ type Gateway struct {
 	// fix, until they have timed out for the last time and move to silent.
 	notified, ticketed flow.RetryQueue[entry]
 	silent, answered   queue
-	// keyless holds the repairs without a key coin that await their fix, and keylessWeight is the sum of their weights.
+	// keyless holds the repairs without a key coin that await their fix,
+	// and keylessWeight is the sum of their weights.
 	keyless       queue
 	keylessWeight int
 	// repeatCount is the used part of the budget of repetitions.

@@ -101,7 +101,9 @@ func (g *Gateway) noteTransmission(r *repair, sendCount uint8, now time.Duration
 
 func (g *Gateway) describeRepair(r *repair) wire.RepairNotice {
 	walletQueueing := max(g.load.WalletDelay-g.load.GetCycle(), 0)
-	return wire.RepairNotice{ID: uint32(r.id), Target: r.target, Relays: g.reach.relays[r.target], Wait: 2 * walletQueueing}
+	return wire.RepairNotice{
+		ID: uint32(r.id), Target: r.target, Relays: g.reach.relays[r.target], Wait: 2 * walletQueueing,
+	}
 }
 
 // addRepairNotices adds to notice, which answers a poll, the plain notices that s has not answered,

@@ -45,7 +45,8 @@ func TestPushesToAnUnprovenAddressStayWithinMaxAmplification(t *testing.T) {
 		// The wallet polls from port 1 and then from lastPort, and may then answer its first notice.
 		lastPort             uint16
 		isAnswered, isProven bool
-	}{"no answer": {1, false, false}, "an answer": {1, true, true}, "an answer to a notice for an earlier address": {2, true, false}} {
+	}{"no answer": {1, false, false}, "an answer": {1, true, true},
+		"an answer to a notice for an earlier address": {2, true, false}} {
 		s := newTestServer(t)
 		w := s.addWallet()
 		w.isAsleep = true
@@ -58,7 +59,8 @@ func TestPushesToAnUnprovenAddressStayWithinMaxAmplification(t *testing.T) {
 			}
 		})
 		if pushCount == 0 || pushCount > maxPushCount != test.isProven {
-			t.Errorf("%s: %d notices were pushed, with a limit of %d for an unproven address", name, pushCount, maxPushCount)
+			t.Errorf("%s: %d notices were pushed, with a limit of %d for an unproven address", name, pushCount,
+				maxPushCount)
 		}
 	}
 }
@@ -69,7 +71,8 @@ func TestNoticeProvesOnlyItsOwnAddressAndOnlyOnce(t *testing.T) {
 		w := s.addWallet()
 		w.origin.Route.Endpoint = buildUDPEndpoint(0)
 		id := s.requestNotice(w).Repairs[0].ID
-		if isProven := s.endNotice(id, buildUDPEndpoint(port), s.now); isProven != (port == 0) || s.endNotice(id, buildUDPEndpoint(port), s.now) {
+		if isProven := s.endNotice(id, buildUDPEndpoint(port), s.now); isProven != (port == 0) ||
+			s.endNotice(id, buildUDPEndpoint(port), s.now) {
 			t.Errorf("port %d: the first answer is accepted: %t; expected that only for port 0, and never for a second answer", port, isProven)
 		}
 	}
@@ -105,10 +108,13 @@ func TestUnansweredNoticeIsRepeatedAndThenQueuedLast(t *testing.T) {
 	s.runFor(wire.SubscriptionTTL)
 	s.requireNoticeCount("the sleeping wallet", sleeping, flow.MaxSendCount)
 	lastOtherAt := wallets[len(wallets)-1].noticeTimes[0]
-	if sleeping.noticeTimes[maxTicketPushCount-1] >= lastOtherAt || sleeping.noticeTimes[maxTicketPushCount] < lastOtherAt {
-		t.Errorf("notices were sent at %v, expected %d of them before the last other wallet's at %v", sleeping.noticeTimes, maxTicketPushCount, lastOtherAt)
+	if sleeping.noticeTimes[maxTicketPushCount-1] >= lastOtherAt ||
+		sleeping.noticeTimes[maxTicketPushCount] < lastOtherAt {
+		t.Errorf("notices were sent at %v, expected %d of them before the last other wallet's at %v",
+			sleeping.noticeTimes, maxTicketPushCount, lastOtherAt)
 	}
-	if counts := s.GetCounts(); counts.NoticesLapsed != 1 || len(s.repairs) != 0 || sleeping.notices[0].ID != sleeping.notices[flow.MaxSendCount-1].ID {
+	if counts := s.GetCounts(); counts.NoticesLapsed != 1 || len(s.repairs) != 0 ||
+		sleeping.notices[0].ID != sleeping.notices[flow.MaxSendCount-1].ID {
 		t.Errorf("counts = %+v with %d open notices, expected one lapsed notice with one ID", counts, len(s.repairs))
 	}
 }

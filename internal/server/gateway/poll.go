@@ -150,7 +150,8 @@ func (g *Gateway) renewTargets(s *subscription, poll *wire.Poll, recoveries []wi
 		s.pending |= busy &^ s.findTargetsFrom(stateHeld)
 	}
 	for r := s.repairs; r != nil; r = r.next {
-		isUnneeded := r.state < stateHeld && !s.unconfirmed.Has(r.target) || r.state == stateAnswered && !busy.Has(r.target)
+		isUnneeded := r.state < stateHeld && !s.unconfirmed.Has(r.target) ||
+			r.state == stateAnswered && !busy.Has(r.target)
 		if r.state < stateHeld && !isUnneeded {
 			// A wallet whose fix is lost takes itself to be busy.
 			//safeguard:drop unanswered-push-stays-pending

@@ -35,7 +35,9 @@ func (r *testRelay) sendPoll(w *testWallet) *wire.Notice {
 
 func (r *testRelay) recoverTarget() {
 	r.view.Incarnations[testTarget]++
-	incarnation := replica.Incarnation{Server: testTarget, Number: r.view.Incarnations[testTarget], Horizon: testHorizon}
+	incarnation := replica.Incarnation{
+		Server: testTarget, Number: r.view.Incarnations[testTarget], Horizon: testHorizon,
+	}
 	r.view.Set = append(r.view.Set, incarnation)
 }
 
@@ -119,7 +121,8 @@ func TestSleepingWalletDrawsOneCollectionAndThreeCopiesOfItsTickets(t *testing.T
 	w := r.subscribeWallet()
 	r.pushTickets(w, 5, 9)
 	r.requireNoState()
-	requireEqual(t, "the numbers of orders and notices", [...]int{len(r.orders), len(w.notices)}, [...]int{1, flow.MaxSendCount})
+	requireEqual(t, "the numbers of orders and notices", [...]int{len(r.orders), len(w.notices)},
+		[...]int{1, flow.MaxSendCount})
 	for index, notice := range w.notices {
 		requireEqual(t, "whether a notice has tickets", notice.Tickets != nil, index < maxTicketPushCount)
 	}
@@ -143,8 +146,10 @@ func TestTicketsGoOnlyToAnAddressThatHasEchoedItsCookie(t *testing.T) {
 	r.sendPoll(moved)
 	r.pushTickets(proven, 5, 9)
 	r.runFor(wire.PollInterval)
-	hasTickets := slices.ContainsFunc(moved.notices, func(notice wire.RepairNotice) bool { return notice.Tickets != nil })
-	if count := len(moved.notices); hasTickets || count == 0 || count*plainNoticeSize > wire.MaxAmplification*wire.MinPollSize {
+	hasTickets := slices.ContainsFunc(moved.notices,
+		func(notice wire.RepairNotice) bool { return notice.Tickets != nil })
+	if count := len(moved.notices); hasTickets || count == 0 ||
+		count*plainNoticeSize > wire.MaxAmplification*wire.MinPollSize {
 		t.Errorf("the new address got %+v, expected plain notices within the amplification limit", moved.notices)
 	}
 }

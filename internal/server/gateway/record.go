@@ -10,7 +10,8 @@ import (
 	"example.com/lodestone/internal/server/route"
 )
 
-// The layout of a journal record; the package documentation lists its fields. Each record has its own version and checksum.
+// The layout of a journal record; the package documentation lists its fields.
+// Each record has its own version and checksum.
 const (
 	recordVersion = 1
 
@@ -28,26 +29,32 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // appendRecord appends what is needed to reach the wallet of s to buffer.
 func appendRecord(buffer []byte, s *subscription) []byte {
 	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint16(append(buffer, recordVersion, byte(s.partner)), s.path.Endpoint.Address.Port())
+	buffer = binary.LittleEndian.AppendUint16(append(buffer, recordVersion, byte(s.partner)),
+		s.path.Endpoint.Address.Port())
 	for _, field := range [...]uint32{uint32(s.sender), s.subscriber, s.sequence, s.path.Client} {
 		buffer = binary.LittleEndian.AppendUint32(buffer, field)
 	}
 	buffer = binary.LittleEndian.AppendUint64(buffer, s.partnerProcess)
-	buffer = s.session.Append(appendAddress(appendAddress(buffer, s.path.Endpoint.Address.Addr()), s.path.Endpoint.LocalAddress))
+	buffer = s.session.Append(appendAddress(appendAddress(buffer, s.path.Endpoint.Address.Addr()),
+		s.path.Endpoint.LocalAddress))
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoli))
 }
 
 // parseRecord is the inverse of appendRecord. It returns false for a damaged record, or one of another version.
 func parseRecord(record []byte) (subscription, bool) {
 	readUint32 := func(offset int) uint32 { return binary.LittleEndian.Uint32(record[offset:]) }
-	if record[0] != recordVersion || record[1] >= coin.MaxServers || readUint32(checksumOffset) != crc32.Checksum(record[:checksumOffset], castagnoli) {
+	if record[0] != recordVersion || record[1] >= coin.MaxServers ||
+		readUint32(checksumOffset) != crc32.Checksum(record[:checksumOffset], castagnoli) {
 		return subscription{}, false
 	}
 	s := subscription{
-		partner: coin.ServerIndex(record[1]), sender: sender(readUint32(4)), subscriber: readUint32(8), sequence: readUint32(12), path: route.PushPath{Client: readUint32(16)},
-		partnerProcess: binary.LittleEndian.Uint64(record[20:]), session: channel.ParseSession([channel.SessionSize]byte(record[sessionOffset:])),
+		partner: coin.ServerIndex(record[1]), sender: sender(readUint32(4)), subscriber: readUint32(8),
+		sequence: readUint32(12), path: route.PushPath{Client: readUint32(16)},
+		partnerProcess: binary.LittleEndian.Uint64(record[20:]),
+		session:        channel.ParseSession([channel.SessionSize]byte(record[sessionOffset:])),
 	}
-	s.path.Endpoint.Address = netip.AddrPortFrom(parseAddress(record[addressOffset:]), binary.LittleEndian.Uint16(record[2:]))
+	s.path.Endpoint.Address =
+		netip.AddrPortFrom(parseAddress(record[addressOffset:]), binary.LittleEndian.Uint16(record[2:]))
 	s.path.Endpoint.LocalAddress = parseAddress(record[localAddressOffset:])
 	return s, true
 }
@@ -59,6 +66,7 @@ func appendAddress(buffer []byte, address netip.Addr) []byte {
 }
 
 func parseAddress(encoded []byte) netip.Addr {
-	address, _ := netip.AddrFromSlice(encoded[max(addressSize-int(encoded[0]), 1):addressSize]) // An absent address has length 0.
+	// An absent address has length 0.
+	address, _ := netip.AddrFromSlice(encoded[max(addressSize-int(encoded[0]), 1):addressSize])
 	return address
 }

@@ -16,7 +16,11 @@ func TestRecordKeepsEachKindOfEndpoint(t *testing.T) {
 		{Address: netip.MustParseAddrPort("[::ffff:192.0.2.1]:8"), LocalAddress: netip.MustParseAddr("192.0.2.2")},
 		{Address: netip.MustParseAddrPort("[2001:db8::1]:65535"), LocalAddress: netip.MustParseAddr("2001:db8::2")},
 	} {
-		expected := subscription{sender: 1, subscriber: 2, sequence: 3, partner: 24, partnerProcess: 1 << 63, path: route.PushPath{Endpoint: endpoint, Client: 4}}
+		expected := subscription{
+			sender: 1, subscriber: 2, sequence: 3, partner: 24, partnerProcess: 1 << 63, path: route.PushPath{
+				Endpoint: endpoint, Client: 4,
+			},
+		}
 		expected.session, _ = channel.NewKeyedSession(1, coin.AuthenticityNumber{5}, channel.Nonce{6}, nil)
 		if parsed, ok := parseRecord(appendRecord(nil, &expected)); !ok || parsed != expected {
 			t.Errorf("the record of %v did not parse to the same subscription", endpoint)

@@ -101,7 +101,8 @@ type repair struct {
 // isOpen reports whether r counts towards maxOpenCount in state s. Without a key coin that
 // ends with the tickets, or a few wallets could hold maxKeylessOpenCount by sending no fix.
 func (r *repair) isOpen(s state) bool {
-	return r.subscription == nil && (s == stateQueued || s == stateCollecting || s == stateTicketed && r.sender.isKeyed())
+	return r.subscription == nil &&
+		(s == stateQueued || s == stateCollecting || s == stateTicketed && r.sender.isKeyed())
 }
 
 // getKeylessWeight returns what r counts towards maxKeylessWeight in state s.

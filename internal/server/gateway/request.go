@@ -34,7 +34,9 @@ const (
 
 // HandleRequest queues the repair that request describes, or repeats the last message of the one that it has
 // started. id is unique to the request's frame. It does not retain request.
-func (g *Gateway) HandleRequest(out *Output, id uint64, request *wire.Request, origin *route.Origin, now time.Duration) {
+func (g *Gateway) HandleRequest(
+	out *Output, id uint64, request *wire.Request, origin *route.Origin, now time.Duration,
+) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	r, isKnown := g.repairs[id|requestedBit]
@@ -64,7 +66,9 @@ func (g *Gateway) HandleRequest(out *Output, id uint64, request *wire.Request, o
 		g.sendTickets(out, r)
 	case isKnown:
 		queueDelay := g.pacer.EstimateDelay(t.queue.estimateCostAhead(r, len(g.senders)))
-		out.addPush(r, &wire.CollectReply{Wait: g.estimateWait(t) + queueDelay + min(now-r.changedAt, maxRequestBackoff)})
+		out.addPush(r, &wire.CollectReply{
+			Wait: g.estimateWait(t) + queueDelay + min(now-r.changedAt, maxRequestBackoff),
+		})
 	case !g.canAccept(r):
 		out.addPush(r, &wire.CollectReply{Wait: g.estimateWait(t)})
 	case isNotified:
@@ -128,7 +132,8 @@ func (g *Gateway) repeatTickets(out *Output, now time.Duration) {
 		switch due, sendCount := g.ticketed.PopDue(flow.MaxSendCount, timeout, now); {
 		case sendCount == 0:
 			return
-		case sendCount == flow.MaxSendCount || due.repair.path.Endpoint.Stream != 0 || g.repeatCount == maxRepeatBudget:
+		case sendCount == flow.MaxSendCount || due.repair.path.Endpoint.Stream != 0 ||
+			g.repeatCount == maxRepeatBudget:
 			g.silent.Push(due)
 		default:
 			g.pacer.Spend(flowcontrol.ComputeCost(1, 0))

@@ -94,9 +94,16 @@ func buildUDPEndpoint(port uint16) wire.Endpoint {
 func (r *testRelay) addWallet(coinCount int) *testWallet {
 	index := uint32(len(r.wallets))
 	w := &testWallet{
-		id:      1<<40 + uint64(index),
-		request: wire.Request{Op: wire.OpCollect, Target: testTarget, Coins: make([]coin.Version, coinCount), Collect: wire.Collect{Holders: fleetSize.All()}},
-		origin:  route.Origin{Route: route.NewDirect(buildUDPEndpoint(1), index, 0), KeyCoin: coin.ID(index), IsKeyed: true, Size: wire.MinCollectSize},
+		id: 1<<40 + uint64(index),
+		request: wire.Request{
+			Op: wire.OpCollect, Target: testTarget, Coins: make([]coin.Version, coinCount), Collect: wire.Collect{
+				Holders: fleetSize.All(),
+			},
+		},
+		origin: route.Origin{
+			Route: route.NewDirect(buildUDPEndpoint(1), index, 0), KeyCoin: coin.ID(index), IsKeyed: true,
+			Size: wire.MinCollectSize,
+		},
 	}
 	for coinIndex := range coinCount {
 		w.request.Coins[coinIndex].Coin = coin.ID(coinIndex)
@@ -115,7 +122,8 @@ func (r *testRelay) deliverOutput(produce func(out *Output)) {
 			w.addNotice(push.Notice)
 			continue
 		}
-		if w.replies, w.lastEndpoint = append(w.replies, push.Collect), push.Route.Endpoint; push.Collect.State == wire.CollectTicketed {
+		if w.replies, w.lastEndpoint =
+			append(w.replies, push.Collect), push.Route.Endpoint; push.Collect.State == wire.CollectTicketed {
 			w.tickets = push.Collect
 		}
 	}
@@ -188,7 +196,9 @@ func (w *testWallet) buildFix(fixID byte) relay.RepairBundle {
 	frame[0], frame[1] = byte(channel.KindTicketKeyed), fixID
 	return relay.RepairBundle{
 		Header:   wire.BundleHeader{Repair: w.tickets.Repair, Collection: w.tickets.Collection},
-		Endpoint: w.origin.Route.Endpoint, Envelope: wire.Envelope{Client: w.origin.Route.Client, Server: testTarget, Frame: frame},
+		Endpoint: w.origin.Route.Endpoint, Envelope: wire.Envelope{
+			Client: w.origin.Route.Client, Server: testTarget, Frame: frame,
+		},
 	}
 }
 
@@ -227,6 +237,8 @@ func (r *testRelay) finishRepair(w *testWallet) {
 func (r *testRelay) requireNoState() {
 	r.t.Helper()
 	r.runFor(3 * ticket.TTL)
-	requireEqual(r.t, "the number of repairs, open counts and collections", len(r.repairs)+len(r.senders)+len(r.collector.sent), 0)
-	requireEqual(r.t, "the numbers of stored and active coins", [...]int{r.coinCount, r.GetCounts().ActiveCoins}, [...]int{0, 0})
+	requireEqual(r.t, "the number of repairs, open counts and collections",
+		len(r.repairs)+len(r.senders)+len(r.collector.sent), 0)
+	requireEqual(r.t, "the numbers of stored and active coins", [...]int{r.coinCount, r.GetCounts().ActiveCoins},
+		[...]int{0, 0})
 }

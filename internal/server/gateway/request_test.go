@@ -20,7 +20,8 @@ func TestRepairWithoutLossSendsEachMessageOnce(t *testing.T) {
 	requireEqual(t, "whether the target was asked for a ticket", r.orders[0].Issuers.Has(testTarget), false)
 	r.finishRepair(w)
 	r.requireNoState()
-	requireEqual(t, "the numbers of orders, replies, unanswered fixes and results", [...]int{len(r.orders), len(w.replies), len(r.forwarded), len(w.results)}, [...]int{1, 1, 0, 1})
+	requireEqual(t, "the numbers of orders, replies, unanswered fixes and results",
+		[...]int{len(r.orders), len(w.replies), len(r.forwarded), len(w.results)}, [...]int{1, 1, 0, 1})
 }
 
 func TestRepeatedRequestGetsTheLastMessage(t *testing.T) {
@@ -61,7 +62,8 @@ func TestTicketsAreRepeatedWithinTheLimitOfTheirPath(t *testing.T) {
 		endpoint      wire.Endpoint
 		isNotified    bool
 		expectedCount int
-	}{"a proven address": {buildUDPEndpoint(1), true, flow.MaxSendCount}, "an unproven address": {buildUDPEndpoint(1), false, 1}, "TCP": {wire.Endpoint{Stream: 1}, true, 1}} {
+	}{"a proven address": {buildUDPEndpoint(1), true, flow.MaxSendCount},
+		"an unproven address": {buildUDPEndpoint(1), false, 1}, "TCP": {wire.Endpoint{Stream: 1}, true, 1}} {
 		r := newTestRelay(t)
 		w := r.addWallet(1)
 		w.origin.Route.Endpoint, w.request.Collect.AsksAll = test.endpoint, true
@@ -79,7 +81,8 @@ func TestNewAddressGetsTheMessagesButIsNotProven(t *testing.T) {
 	r.sendRequest(w, false)
 	r.runFor(ticket.TTL / 2)
 	requireEqual(t, "the endpoint of the tickets", w.lastEndpoint, buildUDPEndpoint(2))
-	requireEqual(t, "the number of transmissions", len(w.replies), wire.MaxAmplification*w.origin.Size/w.tickets.ComputeMaxPacketSize())
+	requireEqual(t, "the number of transmissions", len(w.replies),
+		wire.MaxAmplification*w.origin.Size/w.tickets.ComputeMaxPacketSize())
 	w.origin.Route.Endpoint = buildUDPEndpoint(3)
 	r.finishRepair(w)
 	requireEqual(t, "the endpoint of the result", w.lastEndpoint, buildUDPEndpoint(3))
@@ -123,7 +126,8 @@ func (r *testRelay) injectEvent(random *rand.Rand, w *testWallet) {
 	case 0:
 		r.view.Epoch++
 	case 1, 2:
-		r.links[testTarget].Repair.Epoch, r.links[testTarget].Repair.Process = r.view.Epoch, r.view.Processes[testTarget]
+		r.links[testTarget].Repair.Epoch, r.links[testTarget].Repair.Process =
+			r.view.Epoch, r.view.Processes[testTarget]
 	case 3:
 		r.view.Processes[server]++
 	case 4:
@@ -153,14 +157,16 @@ func TestRepairsFinishAfterRandomEvents(t *testing.T) {
 			r.runFor(time.Duration(random.IntN(10)) * tickInterval)
 		}
 		r.editReply, r.view.Serving = nil, fleetSize.All()
-		r.links[testTarget].Repair.Epoch, r.links[testTarget].Repair.Process = r.view.Epoch, r.view.Processes[testTarget]
+		r.links[testTarget].Repair.Epoch, r.links[testTarget].Repair.Process =
+			r.view.Epoch, r.view.Processes[testTarget]
 		for _, w := range r.wallets {
 			for deadline := r.now + 10*time.Second; len(w.results) == 0; r.runFor(stepTime) {
 				if r.sendRequest(w, false); w.tickets != nil {
 					r.sendFixes(w.buildFix(1))
 				}
 				if r.answerFixes(); r.now > deadline {
-					t.Fatalf("seed %d: a repair is in state %d after 10s without faults", seed, r.repairs[w.id|requestedBit].state)
+					t.Fatalf("seed %d: a repair is in state %d after 10s without faults", seed,
+						r.repairs[w.id|requestedBit].state)
 				}
 			}
 		}
@@ -174,7 +180,8 @@ func TestRequestsWithoutAKeyCoinAreBoundedForEachConnection(t *testing.T) {
 		owner := r.addWallet(1)
 		for index := range 2 * maxOpenCount {
 			w := r.addWallet(1)
-			w.origin.IsKeyed, w.origin.KeyCoin, w.request.Coins[0].Coin = false, 0, owner.origin.KeyCoin+coin.ID(index%keyCoinCount)
+			w.origin.IsKeyed, w.origin.KeyCoin, w.request.Coins[0].Coin =
+				false, 0, owner.origin.KeyCoin+coin.ID(index%keyCoinCount)
 			r.sendRequest(w, false)
 		}
 		requireEqual(t, "the number of repairs", len(r.repairs), maxOpenCount)

@@ -56,7 +56,8 @@ func (g *Gateway) RestoreRecords(records []byte, now time.Duration) (addedCount 
 
 // restoreSubscription adds parsed, unless its key coin has a renewed subscription, one of the same subscriber, or two.
 func (g *Gateway) restoreSubscription(parsed *subscription, now time.Duration) bool {
-	if first := g.subscriptions.bySender[parsed.sender]; first != nil && (!first.isRestored || first.subscriber == parsed.subscriber || first.twin != nil) {
+	if first := g.subscriptions.bySender[parsed.sender]; first != nil &&
+		(!first.isRestored || first.subscriber == parsed.subscriber || first.twin != nil) {
 		return false
 	}
 	s := g.subscriptions.findOrAdd(parsed.sender, parsed.subscriber)

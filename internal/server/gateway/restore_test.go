@@ -14,7 +14,8 @@ func (s *testServer) restoreWallets(count int, partnerProcess uint64) []*testSub
 		w := s.addWallet()
 		w.isAsleep = true
 		records = appendRecord(records, &subscription{
-			sender: sender(w.origin.KeyCoin), path: route.PushPath{Client: w.origin.Route.Client}, subscriber: w.poll.Subscriber, partner: testPartner, partnerProcess: partnerProcess,
+			sender: sender(w.origin.KeyCoin), path: route.PushPath{Client: w.origin.Route.Client},
+			subscriber: w.poll.Subscriber, partner: testPartner, partnerProcess: partnerProcess,
 		})
 	}
 	s.RestoreRecords(records, s.now)

@@ -62,7 +62,9 @@ func (s *testServer) setServing(serving quorum.Set) {
 // recoverTarget makes testTarget serve under a new incarnation with horizon.
 func (s *testServer) recoverTarget(horizon replica.Stamp) {
 	s.view.Incarnations[testTarget]++
-	s.view.Set = append(s.view.Set, replica.Incarnation{Server: testTarget, Number: s.view.Incarnations[testTarget], Horizon: horizon})
+	s.view.Set = append(s.view.Set, replica.Incarnation{
+		Server: testTarget, Number: s.view.Incarnations[testTarget], Horizon: horizon,
+	})
 	s.setServing(s.view.Serving.With(testTarget))
 }
 
@@ -70,8 +72,11 @@ func (s *testServer) recoverTarget(horizon replica.Stamp) {
 func (s *testServer) addWallet() *testSubscriber {
 	index := uint32(len(s.wallets))
 	w := &testSubscriber{
-		poll:   wire.Poll{Subscriber: 1, Partner: testPartner},
-		origin: route.Origin{Route: route.NewDirect(wire.Endpoint{Stream: 1}, index, 0), KeyCoin: coin.ID(index), IsKeyed: true, Size: wire.MinPollSize},
+		poll: wire.Poll{Subscriber: 1, Partner: testPartner},
+		origin: route.Origin{
+			Route: route.NewDirect(wire.Endpoint{Stream: 1}, index, 0), KeyCoin: coin.ID(index), IsKeyed: true,
+			Size: wire.MinPollSize,
+		},
 	}
 	s.wallets = append(s.wallets, w)
 	return w

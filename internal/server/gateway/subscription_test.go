@@ -19,7 +19,8 @@ func TestNoticeNeedsAProvedCoinOrAConnection(t *testing.T) {
 		}
 		notice := s.requestNotice(w)
 		s.runFor(time.Second)
-		if notice.IsSubscribed != test.expected || len(notice.Repairs) > 0 != test.expected || w.hasAnswered != test.expected {
+		if notice.IsSubscribed != test.expected || len(notice.Repairs) > 0 != test.expected ||
+			w.hasAnswered != test.expected {
 			t.Errorf("%+v: notice = %+v, and the wallet got %d notices", test, notice, len(w.notices))
 		}
 	}
@@ -41,8 +42,10 @@ func TestOnlyWalletsAtRiskGetANotice(t *testing.T) {
 		s.recoverTarget(horizon)
 		s.runFor(time.Second)
 		notice := s.sendPoll(waking)
-		if len(subscribed.notices) != expected || len(waking.notices) != expected || !slices.Equal(notice.Recoveries, []wire.Recovery{{Server: testTarget, To: 1, Horizon: horizon}}) {
-			t.Errorf("%+v: %d notices were pushed and a poll got %+v, expected %d notices each and the recovery", stamps, len(subscribed.notices), notice, expected)
+		if len(subscribed.notices) != expected || len(waking.notices) != expected ||
+			!slices.Equal(notice.Recoveries, []wire.Recovery{{Server: testTarget, To: 1, Horizon: horizon}}) {
+			t.Errorf("%+v: %d notices were pushed and a poll got %+v, expected %d notices each and the recovery",
+				stamps, len(subscribed.notices), notice, expected)
 		}
 	}
 }
@@ -91,7 +94,8 @@ func TestSubscriptionsAreBoundedAndExpire(t *testing.T) {
 	}
 	for w.origin.KeyCoin = range coin.ID(maxSubscriptions) {
 		if isSubscribed := s.sendPoll(w).IsSubscribed; isSubscribed != (w.origin.KeyCoin < maxSubscriptions-1) {
-			t.Fatalf("key coin %d is subscribed: %t, with a limit of %d", w.origin.KeyCoin, isSubscribed, maxSubscriptions)
+			t.Fatalf("key coin %d is subscribed: %t, with a limit of %d", w.origin.KeyCoin, isSubscribed,
+				maxSubscriptions)
 		}
 	}
 	if w.origin.KeyCoin = 1; !s.sendPoll(w).IsSubscribed {
@@ -100,7 +104,8 @@ func TestSubscriptionsAreBoundedAndExpire(t *testing.T) {
 	if s.runFor(wire.SubscriptionTTL); s.GetCounts().Subscribers != maxSubscriptions {
 		t.Fatalf("%d subscriptions lasted for their TTL, expected all", s.GetCounts().Subscribers)
 	}
-	s.waitUntil("all subscriptions expire", wire.SubscriptionTTL, func() bool { return s.GetCounts().Subscribers == 0 })
+	s.waitUntil("all subscriptions expire", wire.SubscriptionTTL,
+		func() bool { return s.GetCounts().Subscribers == 0 })
 	if s.sendPoll(w); len(s.unjournaled) > maxSubscriptions {
 		t.Errorf("%d subscriptions wait for TakeRecords, expected at most %d", len(s.unjournaled), maxSubscriptions)
 	}
@@ -133,7 +138,8 @@ func TestReplayedPollNeitherRedirectsNorStopsPushes(t *testing.T) {
 		}
 		s.recoverTarget(0)
 		if s.runFor(time.Second); len(w.notices) != 1 || w.lastEndpoint != buildUDPEndpoint(0) {
-			t.Errorf("after replays from port %d, %d notices were pushed to %v, expected one to port 0", replayPort, len(w.notices), w.lastEndpoint)
+			t.Errorf("after replays from port %d, %d notices were pushed to %v, expected one to port 0", replayPort,
+				len(w.notices), w.lastEndpoint)
 		}
 	}
 }

@@ -18,11 +18,13 @@ const (
 	maxFixOverhead, maxFixCoinSize = 512, 160
 	// minReplyTimeout is added to the measured timeout of a forwarded fix, which only a broken link loses.
 	minReplyTimeout = time.Second
-	// maxDrainTime bounds the held fixes by the time that the target needs for them. More would only load the fleet sooner.
+	// maxDrainTime bounds the held fixes by the time that the target needs for them.
+	// More would only load the fleet sooner.
 	maxDrainTime = 3 * time.Second
 	// timeConstant is the time over which a target's rate and an issuer's delay are averaged.
 	timeConstant = time.Second
-	// absenceGrace is how long held fixes wait for an issuer that has fallen silent, which is usually a stall of its machine.
+	// absenceGrace is how long held fixes wait for an issuer that has fallen silent,
+	// which is usually a stall of its machine.
 	absenceGrace = 1500 * time.Millisecond
 	// expiryMargin is how long before its tickets expire a fix is last forwarded.
 	expiryMargin = 4 * time.Second
@@ -67,7 +69,8 @@ type target struct {
 	answeredAt time.Duration
 	// recoveringAt is the latest time at which the target did not serve.
 	recoveringAt time.Duration
-	// rate is the number of coins a second that the target answers while fixes wait. It has answered answeredCount since measuredAt.
+	// rate is the number of coins a second that the target answers while fixes wait.
+	// It has answered answeredCount since measuredAt.
 	rate          float64
 	answeredCount int
 	measuredAt    time.Duration
@@ -123,7 +126,8 @@ func (g *Gateway) updateReach(links *flowcontrol.Links, now time.Duration) {
 
 // hasRoom reports whether another repair's tickets would be used well within their life.
 func (g *Gateway) hasRoom(t *target) bool {
-	return t.isReady && t.coinCounts[stateCollecting]+t.countHeldCoins() < maxActiveCoins && t.estimateDrainTime() < maxDrainTime && g.estimateWait(t) < wire.MaxRepairWait
+	return t.isReady && t.coinCounts[stateCollecting]+t.countHeldCoins() < maxActiveCoins &&
+		t.estimateDrainTime() < maxDrainTime && g.estimateWait(t) < wire.MaxRepairWait
 }
 
 // estimateWait returns the time until the target answers a fix that arrives now.
@@ -132,14 +136,16 @@ func (g *Gateway) estimateWait(t *target) time.Duration {
 	if !t.isReachable {
 		return 0
 	}
-	return min(t.status.ServingDelay+max(g.load.GetCycle(), t.replyDelay.GetSmoothed())+t.estimateDrainTime(), wire.MaxRepairWait)
+	return min(t.status.ServingDelay+max(g.load.GetCycle(), t.replyDelay.GetSmoothed())+t.estimateDrainTime(),
+		wire.MaxRepairWait)
 }
 
 func (t *target) estimateDrainTime() time.Duration {
 	return time.Duration(float64(t.coinCounts[stateHeld]) / max(t.rate, 1) * float64(time.Second))
 }
 
-// measureRate averages the rate while the target is what held fixes wait for. Otherwise the rate returns to the expected one.
+// measureRate averages the rate while the target is what held fixes wait for.
+// Otherwise the rate returns to the expected one.
 func (t *target) measureRate(isServing bool, now time.Duration) {
 	elapsed := max(now-t.measuredAt, 1)
 	sample := float64(t.answeredCount) / elapsed.Seconds()

@@ -18,7 +18,8 @@ func (r *testRelay) holdFix() *testWallet {
 	w := r.startRepair(1)
 	r.sendFixes(w.buildFix(1))
 	r.runFor(time.Second)
-	requireEqual(r.t, "the numbers of held coins, replies and forwarded fixes", [...]int{r.GetCounts().HeldCoins, len(w.replies), len(r.forwarded)}, [...]int{1, 1, 0})
+	requireEqual(r.t, "the numbers of held coins, replies and forwarded fixes",
+		[...]int{r.GetCounts().HeldCoins, len(w.replies), len(r.forwarded)}, [...]int{1, 1, 0})
 	return w
 }
 
@@ -28,13 +29,12 @@ func (r *testRelay) startServing() {
 	r.runFor(stepTime)
 }
 
-// forwardEarlyFix returns a wallet whose fix testTarget has pulled in its catch-up, and not answered for a long time.
-func (r *testRelay) forwardEarlyFix() *testWallet {
-	w := r.holdFix()
+// forwardEarlyFix has testTarget pull a fix in its catch-up, and not answer it for a long time.
+func (r *testRelay) forwardEarlyFix() {
+	r.holdFix()
 	r.links[testTarget].Repair.Allowance = wire.MaxRequestCoins
 	r.runFor(5 * minReplyTimeout)
 	requireEqual(r.t, "the number of forwarded fixes", len(r.forwarded), 1)
-	return w
 }
 
 func TestDeferredFixIsRepeatedOnlyATimeoutAfterTheTargetServes(t *testing.T) {
@@ -96,9 +96,15 @@ func TestUnreachableTargetIsReportedWithItsRelays(t *testing.T) {
 	for name, disconnect := range map[string]func(r *testRelay){
 		"silent target":            func(r *testRelay) { r.view.Live = r.view.Live.Without(testTarget) },
 		"status of an old process": func(r *testRelay) { r.view.Processes[testTarget]++ },
-		"one-way link":             func(r *testRelay) { r.links[testTarget].Repair.Issuers = fleetSize.All().Without(self) },
-		"12 issuers":               func(r *testRelay) { r.links[testTarget].Repair.Issuers = 1<<13 - 1 },
-		"long recovery":            func(r *testRelay) { r.links[testTarget].Repair.ServingDelay = wire.MaxRepairWait },
+		"one-way link": func(r *testRelay) {
+			r.links[testTarget].Repair.Issuers =
+				fleetSize.All().Without(self)
+		},
+		"12 issuers": func(r *testRelay) { r.links[testTarget].Repair.Issuers = 1<<13 - 1 },
+		"long recovery": func(r *testRelay) {
+			r.links[testTarget].Repair.ServingDelay =
+				wire.MaxRepairWait
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newTestRelay(t)
@@ -110,8 +116,10 @@ func TestUnreachableTargetIsReportedWithItsRelays(t *testing.T) {
 				requireEqual(t, "whether the target is open", r.reach.open.Has(testTarget), peer == 6)
 			}
 			r.sendRequest(w, false)
-			if reply := w.replies[1]; reply.State != wire.CollectUnreachable || reply.Relays != 1<<5|1<<6 || len(r.repairs) != 0 {
-				t.Errorf("reply = %+v with %d repairs left, expected relays 5 and 6 and no repair", reply, len(r.repairs))
+			if reply := w.replies[1]; reply.State != wire.CollectUnreachable || reply.Relays != 1<<5|1<<6 ||
+				len(r.repairs) != 0 {
+				t.Errorf("reply = %+v with %d repairs left, expected relays 5 and 6 and no repair", reply,
+					len(r.repairs))
 			}
 		})
 	}
@@ -125,7 +133,8 @@ func TestDuplicatedFixAndReplyAreForwardedOnce(t *testing.T) {
 	r.finishRepair(w)
 	r.sendFixReply(testTarget, reply)
 	r.sendFixes(w.buildFix(1))
-	requireEqual(t, "the numbers of results and unanswered fixes", [...]int{len(w.results), len(r.forwarded)}, [...]int{1, 0})
+	requireEqual(t, "the numbers of results and unanswered fixes", [...]int{len(w.results), len(r.forwarded)},
+		[...]int{1, 0})
 	r.sendFixes(w.buildFix(2))
 	requireEqual(t, "the number of forwarded fixes under a new key", len(r.forwarded), 1)
 }

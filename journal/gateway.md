@@ -1,0 +1,76 @@
+# The gateway, pushed tickets and idle polls
+
+[Protocol](../docs/protocol.md#subscriptions) has the rules. The real runs here had 14 cores of an AMD EPYC machine whose other 18 were busy with builds and tests.
+Its quiet payment p99 was 17 to 59 ms, where 8 is usual, and 14 cores are too few for `storm-tenth`. **Each figure is one run, and they compare only roughly.**
+
+## One queue
+
+Grants had a queue of their own, and a granted request bypassed the relay's queue of requests. That queue had priority, so a flood of requests starved the grants,
+and it was first in, first out, so a flood also delayed other requests by seconds.
+
+Each target now has one queue with three classes of equal share: standing repairs, requests under a key coin, and other requests. Within the last two, senders share by weighted fair queueing.
+Beside 40 senders that keep 256 requests each open, another wallet's tickets take under 100 ms in `TestFloodDoesNotDelayTheRequestOfAnotherWallet`.
+
+| Option | Outcome |
+|---|---|
+| No notices: every wallet asks at once, and waits in the queue | Rejected. A million waiting wallets would repeat their requests every second. |
+| A notice without an ID | Rejected. A wallet that uses another relay could not end its repetitions, and a request would not prove its address. |
+| A full repair record for each queued subscription | Rejected. With 25 targets that is 3 GB for a full table, against 16 bytes an entry. |
+| Self-clocked fair queueing | Replaced on paper. Senders with equal tags all go before a newcomer, which costs it 26 ms for each large request. |
+| Shares by source address | Not built. Wallets behind one NAT would share with a flooder. |
+
+A wallet with very many key coins or connections still has as many shares of its class. The limit on public-key requests is also still shared by all.
+
+## Two datagrams
+
+| `storm-tenth` | Healed, s | Wallet requests for repairs | Storm p99, ms | Quiet p99, ms |
+|---|---|---|---|---|
+| Before (a994f12) | 8.45 | 283,000 | 107 | 17 |
+| One gateway | 8.72 | | 147 | 59 |
+| Pushed tickets | 7.51 | 141,000 | 81 | 21 |
+
+The last run's wallets had their results after 32.3 s. The gain is small, because the datagrams were not what limited this machine; see [below](#what-the-pacer-holds).
+
+- **Ballots list their coins.** The design had a wallet poll after each payment. The server sees the coins in the ballot anyway, so that poll is not needed.
+- **Only a paced relay defers results.** Otherwise every small repair would look unfinished for 25 s.
+- **The cookie is echoed at once.** The first version padded a wallet's first poll, so that one push of tickets fitted the amplification limit. A partition then used that limit up,
+  and the coin waited for the next poll. Tickets now go only to a proven address. The echo also gives the relay each wallet's round trip, so distance no longer counts as queueing.
+- **Three copies of the tickets were too few.** At 10% loss each way, all three exchanges fail for 0.7% of the wallets. Five plain notices follow.
+
+A wallet that has sent its fix has no timer, so each way to lose the fix needed a message. Runs in virtual time found these waits for a poll:
+
+| Cause | Fix |
+|---|---|
+| A backup dropped a void fix after the primary had returned. | A relay that has pushed tickets stays responsible for them. |
+| The wallet's poll called a lost fix busy, and the relay then dropped its notice. | An unanswered notice keeps its target pending. |
+| Only the backup answered a keepalive, and nothing repeated the primary's. | The wallet polls again. |
+| In an outage of 30 s, the second lost keepalive closed the poll that the journal had. | Pushes stay under the last poll that asked for a reply. |
+| The backoff of that outage delayed a lost poll by 9 s after it. | The first answer ends the backoff. |
+| A bound for 25 recoveries in one answer left no room for pushes. | Their sizes are exact. |
+
+With the last three, a wipe after a reboot of all servers for 30 s settled in 5.1 s, from 24.7. That run had 2,000 wallets and 2% loss.
+
+## Idle packets
+
+Two NAT paths need 294 polls an hour. The primary answered each, and the backup every third, which made 500 packets. Each now answers one in ten, which makes 323.
+The benchmark had read about 440, because its window held each wallet's second poll, and the backup answered only the third. The phase is now random.
+
+The cost is that a wallet notices the loss of both servers, or of its own path, after about two minutes instead of 25 s. Either server reports the loss of the other at the next poll.
+A relay that hears fewer than 19 servers therefore keeps its subscriptions for 4 minutes.
+
+## What the pacer holds
+
+The storm's payment p99 was four to seven times the quiet one, although the pacer is meant to protect it. A trace of one relay showed that **the pacer holds its set point, and the set point is too high for that goal.**
+It keeps the median queueing at 4 ms plus five times the quiet one: 15 ms here, against a quiet 2.2. The payments' p99 was about ten times that median.
+
+Most of the load did not depend on the rate. A relay sent 50 collections a second whatever their size, and each is 26 peer messages. Issuing and sealing hardly showed in a relay's profile.
+The pacer thus fell to 700 repairs a second without removing the queue. A paced relay now collects every 75 ms, which gave about 1,080 a second at the same queueing.
+
+## Issuers and windows
+
+- A relay chooses the 13 issuers with the least sum of the longest round trip from itself and the longest from the target. For a European relay and an Asian target that is about 295 ms, against up to 520. Its gain was not measured alone.
+- A needed issuer with syncs of 1.5 s answered after the 3 s of a collection, so every collection was repeated without end. A late reply now counts for 10 s.
+- A stall of the shared disk made every issuer late, and one relay repeated 10,000 collections with all issuers. The timeout now includes the issuers' median sync time.
+- **Wrong guess: that the allowance could start at half the expected install rate.** A target that installs 5,000 coins a second then got 2.4 s of work at once, and never finished.
+  The first allowance now grows only with the round trip: 1,200 coins nearby, and 31,000 across continents, from 7,200.
+- The pacer's rate grew by 2,500 a second in 1.1 s across continents. It now grows exponentially until the queueing first reaches half its limit.
