@@ -128,3 +128,20 @@ func TestWalletPollsAgainOnceOnlyItsBackupHasAnsweredAKeepalive(t *testing.T) {
 		t.Errorf("the backup answered at %v and the wallet polled at %v, expected within 2s", answeredAt, polledAt)
 	}
 }
+
+func TestPollThatDrawsOnlyAPushIsRepeated(t *testing.T) {
+	f := startFakeFleet(t, 2)
+	var sequences []uint32
+	f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		if !request.Poll.IsBackup {
+			sequences = append(sequences, request.Poll.Sequence)
+			reply.Notice.IsPushed = len(sequences) == 1
+		}
+		return true
+	}
+	f.restartWith(f.client.GetEntries())
+	f.runFor(wire.PollInterval / 2)
+	if !slices.Equal(sequences, []uint32{1, 1}) {
+		t.Errorf("the primary got the polls %v, expected the first one twice", sequences)
+	}
+}

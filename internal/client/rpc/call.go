@@ -187,9 +187,9 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 		c.FleetRoundTrip = reply.Delays.FleetRoundTrip
 	}
 	original := k.original
-	// An OpCollect stays open and may be repeated. A notice of a repair may have been pushed long after
-	// a poll whose answer was lost, and says nothing of the link under the load that it starts.
-	if k.Request.Op != wire.OpCollect {
+	// An OpCollect stays open and may be repeated. So does a poll that has only drawn a push.
+	// The answer that starts a repair says nothing of the link under that load.
+	if k.Request.Op != wire.OpCollect && (reply.Notice == nil || !reply.Notice.IsPushed) {
 		if !original.isAnswered && (reply.Notice == nil || len(reply.Notice.Repairs) == 0) {
 			c.measureRoundTrip(k)
 		}

@@ -15,7 +15,8 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	}
 	s.deliverResults(k, reply.Notice)
 	notice := reply.Notice
-	isAnswer := k == sub.getLatestPoll() && (sub.state == 0 || sub.state == pollKeepalive && !notice.IsPushed)
+	//safeguard:replace push-answers-no-poll && !notice.IsPushed =>
+	isAnswer := k == sub.getLatestPoll() && sub.state&pollAnswered == 0 && !notice.IsPushed
 	if notice.NeedsPoll {
 		sub.cookie = 0
 		if !notice.IsPushed {
