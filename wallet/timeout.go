@@ -26,7 +26,7 @@ func computeTimeout(ctx context.Context, coinCount int) time.Duration {
 type searchTimeoutKey struct{}
 
 // WithSearchTimeout returns a context for [Restore] and [Wallet.ResumeRestore] under which they give up once a step has
-// not advanced for timeout, instead of 5 minutes. Unlike a deadline, which overrides it, that lets a slow search finish.
+// not advanced for timeout, instead of 5 minutes. Unlike a deadline, which overrides it, that lets a slow search end.
 func WithSearchTimeout(ctx context.Context, timeout time.Duration) context.Context {
 	return context.WithValue(ctx, searchTimeoutKey{}, timeout)
 }

@@ -10,7 +10,7 @@ import (
 const millisecond = time.Millisecond
 
 // feedBaseline adds a sample every 10 ms from start for duration, and returns the last queueing.
-func feedBaseline(b *Baseline, start, duration time.Duration, getSample func(now time.Duration) time.Duration) time.Duration {
+func feedBaseline(b *Baseline, start, duration time.Duration, getSample func(time.Duration) time.Duration) time.Duration {
 	var queueing time.Duration
 	for now := start; now < start+duration; now += 10 * millisecond {
 		queueing = b.AddSample(getSample(now), now)
@@ -52,8 +52,8 @@ func TestBaselineIgnoresGrowingAndVaryingQueues(t *testing.T) {
 
 func TestBackoffDoublesUpToMaxWithoutOverflow(t *testing.T) {
 	backoff := Backoff{Min: time.Second, Max: 5 * time.Second}
-	for retryCount, expected := range map[int]time.Duration{-1: 1, 0: 1, 1: 2, 2: 4, 3: 5, 40: 5, 1000: 5} {
-		if actual := backoff.ComputeDelay(retryCount); actual != expected*time.Second {
+	for retryCount, expected := range map[int]int{-1: 1, 0: 1, 1: 2, 2: 4, 3: 5, 40: 5, 1000: 5} {
+		if actual := backoff.ComputeDelay(retryCount); actual != time.Duration(expected)*time.Second {
 			t.Errorf("retry %d has the delay %v, expected %d s", retryCount, actual, expected)
 		}
 	}

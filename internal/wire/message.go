@@ -62,7 +62,8 @@ type Request struct {
 	// Resolve asks the server to collect its peers' attestations before it
 	// replies to OpCheck or OpVote.
 	Resolve bool
-	// IsAdmitted asks an overloaded server not to refuse an OpVote. It gives an OpAdmit priority, as the payment has votes.
+	// IsAdmitted asks an overloaded server not to refuse an OpVote.
+	// It gives an OpAdmit priority, as the payment has votes.
 	IsAdmitted bool
 	// Coins is strictly ascending by coin ID. For OpVote each is the version being spent.
 	Coins []coin.Version

@@ -246,7 +246,8 @@ func (r *Reply) code(c *codec) {
 	codeVarint(c, &r.Incarnations)
 	codeVarint(c, &r.Stamp)
 	hasFleetSequence := r.FleetSequence != 0
-	c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence, &r.WasSpent, &r.LacksVotes, &r.Load.IsLasting)
+	c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence, &r.WasSpent, &r.LacksVotes,
+		&r.Load.IsLasting)
 	if hasFleetSequence {
 		codeFixed(c, &r.FleetSequence, 1)
 	}

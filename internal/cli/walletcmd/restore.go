@@ -67,7 +67,8 @@ func runRestore(command *cobra.Command, arguments []string) (err error) {
 	_, err = runWithPassphrase(command, func(passphrase string) (err error) {
 		bar := newProgressBar(command, "Searching")
 		defer bar.close()
-		report, err = callWithSearchTimeout(command, restore, wallet.RestoreOptions{Passphrase: passphrase, Fleet: servers, OnProgress: bar.update})
+		options := wallet.RestoreOptions{Passphrase: passphrase, Fleet: servers, OnProgress: bar.update}
+		report, err = callWithSearchTimeout(command, restore, options)
 		return err
 	})
 	if err != nil {

@@ -49,9 +49,7 @@ func resumeRestore(command *cobra.Command, w *wallet.Wallet) error {
 		return nil
 	}
 	bar := newProgressBar(command, "Searching")
-	report, err := callWithSearchTimeout(command, func(ctx context.Context, w *wallet.Wallet) (wallet.RestoreReport, error) {
-		return w.ResumeRestore(ctx, bar.update)
-	}, w)
+	report, err := callWithSearchTimeout(command, w.ResumeRestore, bar.update)
 	bar.close()
 	if err == nil && !cli.IsJSON(command) {
 		command.PrintErrf("Finished the restore: %s added from the servers, %d removed as spent.\n", formatCoinCount(report.Found), report.Removed)

@@ -65,7 +65,7 @@ func (t *Table) BeginRecovery(s *step.Step, reason string) {
 	t.startPass(s)
 	if t.lineage.UnservedCount > 0 {
 		backoff := flow.Backoff{Min: minIncarnationDelay, Max: maxIncarnationDelay}
-		t.setRead.retryAt += backoff.ComputeDelay(int(t.lineage.UnservedCount) - 1)
+		t.setRead.retryAt += backoff.ComputeDelay(t.lineage.UnservedCount - 1)
 		t.nextWaitLogAt = t.setRead.retryAt + minLoggedWait
 	}
 }

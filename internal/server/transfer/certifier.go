@@ -90,8 +90,9 @@ func (c *certifier) expedite(versions []coin.Version) {
 	}
 }
 
-// computeCoordinatorRank returns the number of serving peers that rank before this server. A slow disk ranks last, since
-// a batch waits for two of its syncs. Fewer recoveries rank first, so that a restored server spends its time on repairs.
+// computeCoordinatorRank returns the number of serving peers that rank before this server.
+// A slow disk ranks last, since a batch waits for two of its syncs.
+// Fewer recoveries rank first, so that a restored server spends its time on repairs.
 func (c *certifier) computeCoordinatorRank() (rank int) {
 	getSlowness := func(server coin.ServerIndex) wire.SyncDelay { return min(c.replies.relay.GetSyncDelay(server), 1) }
 	for peer := range c.members.GetServingPeers().Members() {
@@ -155,7 +156,8 @@ func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID, repeatCount int) {
 	if repeatCount == 0 {
 		c.nextBatchAt = s.Now + ProposalInterval
 	}
-	c.startBatch(s, proposals, false).repeat = repeatedBatch{ids, repeatCount, s.Now + repeatDelay + certificateRoundTrips*c.replies.quorumDelay}
+	dueAt := s.Now + repeatDelay + certificateRoundTrips*c.replies.quorumDelay
+	c.startBatch(s, proposals, false).repeat = repeatedBatch{ids, repeatCount, dueAt}
 }
 
 func (c *certifier) startBatch(s *step.Step, proposals []quorum.Proposal, isLock bool) *proposalBatch {

@@ -76,7 +76,8 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 			if !isPlain {
 				needed = append(needed, version.Coin)
 			}
-			if c.Request.Op == wire.OpVote && (hasFastQuorum || v.load.isBusy(s.Now)) && canAwaitCertificate(&state, &c.Ballots[index]) {
+			prefersCertificate := c.Request.Op == wire.OpVote && (hasFastQuorum || v.load.isBusy(s.Now))
+			if prefersCertificate && canAwaitCertificate(&state, &c.Ballots[index]) {
 				awaited = append(awaited, coin.Version{Coin: version.Coin, Generation: state.Record.Generation})
 			}
 		}
