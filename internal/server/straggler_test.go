@@ -82,8 +82,8 @@ func TestPauseDoesNotExtendTheWaitForALostReply(t *testing.T) {
 	}
 }
 
-// measureCatchUpBesideSlowDisks returns how long the target recovers while slowCount of its 24 peers announce slow syncs.
-// Their reports and heartbeats arrive after syncTime.
+// measureCatchUpBesideSlowDisks returns how long the target recovers while slowCount of its 24 peers announce
+// slow syncs. Their reports and heartbeats arrive after syncTime.
 func measureCatchUpBesideSlowDisks(t *testing.T, slowCount coin.ServerIndex, syncTime time.Duration) time.Duration {
 	t.Helper()
 	f := newSharedStoreFleet(t, coin.MaxServers, 1, computeCurrentState)
@@ -116,6 +116,6 @@ func TestCatchUpSkipsSlowDisksOnlyBeside16OtherPeers(t *testing.T) {
 		t.Errorf("catch-up took %v beside 8 slow disks, expected less than their sync of %v", duration, syncTime)
 	}
 	if duration := measureCatchUpBesideSlowDisks(t, 9, syncTime); duration < 2*syncTime {
-		t.Errorf("catch-up took %v beside 9 slow disks, expected it to await two of their syncs of %v", duration, syncTime)
+		t.Errorf("catch-up took %v beside 9 slow disks, expected at least two syncs of %v", duration, syncTime)
 	}
 }

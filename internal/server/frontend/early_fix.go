@@ -14,9 +14,9 @@ import (
 const (
 	// EveryCoin is the Progress.ComparedEnd of a serving server.
 	EveryCoin = math.MaxUint64
-	// Relays get no allowance while more than maxDeferredCoins wait, which take about 150 MB. Twice as many are refused.
+	// Relays get no allowance while more than maxDeferredCoins wait, in about 150 MB. Twice as many are refused.
 	maxDeferredCoins = 1 << 20
-	// Each tick releases up to maxReleasedCoins, unless maxHeldReplies wait for a sync: a full outbox refuses payments.
+	// Each tick releases up to maxReleasedCoins, unless maxHeldReplies await a sync: a full outbox refuses payments.
 	maxReleasedCoins, maxHeldReplies = 1 << 14, 1 << 15
 )
 

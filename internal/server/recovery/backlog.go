@@ -16,7 +16,8 @@ func (b *backlogs) selectShortest(peers quorum.Set, count, excess int) quorum.Se
 	return selectLowest((*[coin.MaxServers]int)(b), peers, count, excess)
 }
 
-// getMinFastPeerCount returns how many serving peers a catch-up keeps when it skips slower ones: more than a recovery quorum.
+// getMinFastPeerCount returns how many serving peers a catch-up keeps when it skips slower ones.
+// That is more than a recovery quorum.
 func getMinFastPeerCount(size quorum.Size) int { return (size.Quorum() + size.FastQuorum() + 1) / 2 }
 
 // findOverloaded returns the peers of serving that would slow catch-up down to their own rate.

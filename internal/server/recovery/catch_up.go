@@ -227,7 +227,7 @@ func (c *progress) markFinished(block int) {
 	}
 }
 
-// admitRange returns a range from firstBlock to at most endBlock, or nil unless the window and the store have capacity.
+// admitRange returns a range from firstBlock to at most endBlock, or nil unless it fits the window and the store.
 func (c *CatchUp) admitRange(firstBlock, endBlock int, now time.Duration) *blockRange {
 	// Reading the range now would hold the writer lock during disk I/O.
 	if c.store.IsBlockLoading(firstBlock) {
@@ -263,7 +263,7 @@ func (c *CatchUp) isRangeEmpty(index int, peers quorum.Set) bool {
 	return !c.store.HasBlocks(index*wire.MaxComparedBlocks, (index+1)*wire.MaxComparedBlocks)
 }
 
-// noteQuorum follows each reply to r from its quorum on. It ends the range if all its blocks are finished, and starts new ones.
+// noteQuorum follows each reply to r from its quorum on. It ends a finished range, and starts new ones.
 func (c *CatchUp) noteQuorum(s *step.Step, r *rangeComparison) {
 	isSameRange := func(other *rangeComparison) bool { return other.blockRange == r.blockRange }
 	index := slices.IndexFunc(c.comparisons, isSameRange)

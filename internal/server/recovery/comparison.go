@@ -83,7 +83,7 @@ func (b *blockComparison) verifyReports(r *rangeComparison, retries *compareRequ
 		retries.requestDetail(b, mismatched)
 		return
 	}
-	// The usual cause is a transfer between the reports that the peers have not listed, which one more list explains for all peers.
+	// The usual cause is a transfer between the reports that no peer has listed. One more list explains it.
 	b.relisting, b.hasRetried = quorum.Set(0).With(r.source), true
 	retries.requestListAndDigests(b, r.source, mismatched)
 }

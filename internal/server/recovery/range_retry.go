@@ -61,7 +61,7 @@ func (c *CatchUp) ResumeComparisons() {
 	}
 }
 
-// interruptComparisons ends the attempts of an earlier epoch, so that their unfinished blocks start again in new ranges.
+// interruptComparisons ends the attempts of an earlier epoch. Their unfinished blocks start again in new ranges.
 func (c *CatchUp) interruptComparisons(now time.Duration) {
 	if len(c.exchanges) > 0 && c.exchanges[0].Epoch != c.members.GetEpoch() {
 		c.window.interruptShares(c.comparisons[0].admittedAt, now)

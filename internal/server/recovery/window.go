@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A compared block takes blockOverheadBytes for its sketch and digests, and listedCoinBytes for each differing coin.
+	// A block takes blockOverheadBytes for its sketch and digests, and listedCoinBytes for each differing coin.
 	blockOverheadBytes, listedCoinBytes = 2600, 28
 	maxBlockBytes                       = blockOverheadBytes + wire.BlockSize*listedCoinBytes
 	// initialListedCount is the estimate of the differing coins in a stored block before the first reply.
@@ -28,7 +28,7 @@ const (
 	parallelRangeCount = 16
 )
 
-// comparisonWindow bounds the estimated bytes of the ranges that have no quorum of replies yet, and chooses their size.
+// comparisonWindow bounds the estimated bytes of the ranges without a quorum of replies, and chooses their size.
 type comparisonWindow struct {
 	bytes     flow.Window
 	roundTrip time.Duration

@@ -21,7 +21,8 @@ func fillWindow(w *comparisonWindow, isStored bool) (blockCount int) {
 
 func TestFirstWindowAcrossContinentsCoversSixMillionCoins(t *testing.T) {
 	const coinCount = 6_000_000
-	if blockCount := fillWindow(newComparisonWindow(320*time.Millisecond), true); blockCount*wire.BlockSize < coinCount {
+	blockCount := fillWindow(newComparisonWindow(320*time.Millisecond), true)
+	if blockCount*wire.BlockSize < coinCount {
 		t.Errorf("the first window has %d blocks, expected at least %d coins", blockCount, coinCount)
 	}
 }

@@ -183,7 +183,8 @@ func (f *Fix) AppendCoins(ids []coin.ID, start, end int) []coin.ID {
 	return ids
 }
 
-// FindApprovedEnd returns the lowest ID above every coin of the decided f, from index start up to end, that Apply may install.
+// FindApprovedEnd returns the lowest ID above every coin of the decided f,
+// from index start up to end, that Apply may install.
 func (f *Fix) FindApprovedEnd(start, end int, size quorum.Size) (endID uint64) {
 	for index := start; index < end; index++ {
 		if claimed := &f.coins[index]; claimed.approved.Len() >= size.Quorum() {

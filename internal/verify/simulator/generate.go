@@ -288,7 +288,8 @@ func (g *generator) drawFaultyServerStep() []Step {
 func (g *generator) drawSlowRecovery() []Step {
 	servers, slot := g.drawFaultyServers(), g.random.IntN(snapshotSlotCount)
 	damage := damageSegment(servers, choose(g, coinIDs[:]...))
-	steps := slices.Concat([]Step{slowLoad(servers, choose(g, 100*time.Millisecond, 700*time.Millisecond))}, g.drawPayment(),
+	loadDelay := choose(g, 100*time.Millisecond, 700*time.Millisecond)
+	steps := slices.Concat([]Step{slowLoad(servers, loadDelay)}, g.drawPayment(),
 		[]Step{wait(settleTime), restore(servers, slot)}, choose(g, nil, nil, []Step{damage}),
 		[]Step{start(servers), wait(g.drawDuration(2 * time.Second))})
 	return append(steps, choose(g, g.drawSteps(), g.drawPayment(), []Step{takeSnapshot(servers, 1)},

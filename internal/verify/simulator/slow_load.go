@@ -91,7 +91,8 @@ func (m *machine) restartAfterDamage(err error) error {
 	return nil
 }
 
-// damageSegment crashes the server and corrupts the file of the segment of id, if it has one. That counts as a rollback.
+// damageSegment crashes the server and corrupts the file of the segment of id, if it has one.
+// That counts as a rollback.
 func (m *machine) damageSegment(id coin.ID) {
 	damaged := m.takeSnapshot()
 	segmentPath := fmt.Sprintf("%s/segment-%08d", dataDirectory, id/rangeSize)

@@ -16,6 +16,7 @@ func newEarlyFixTrace(name string, faults []Step, steps ...Step) Schedule {
 
 func buildEarlyFixTraces() []Schedule {
 	const healed, fixedEarly, uncompared = "A2 A2 A2 A2 A2", "A2 A2 A2 A2 (A2)", "A2 A2 A2 A2 (P1)"
+	const fractured = "A2 A2 A2 A2 A2?"
 	holdReports := []Step{hold(kindCompareReply, allOf5, s4)}
 	releaseReports := []Step{allow(kindCompareReply, allOf5, s4), release(kindCompareReply, s4)}
 	startB := []Step{operate(actionStartWallet, walletB), wait(subscriptionTime)}
@@ -30,7 +31,7 @@ func buildEarlyFixTraces() []Schedule {
 		newEarlyFixTrace("deferred_fix_outlives_tickets", holdReports, slices.Concat([]Step{
 			wait(segmentLoadTime), drop(kindTicketCheck, s4, allOf5), operate(actionCrashWallet, walletA),
 			expectStatesAfter(ticketLifetime, uncompared),
-		}, releaseReports, []Step{awaitStates("A2 A2 A2 A2 A2?"), expectStatesAfter(stampTime, "A2 A2 A2 A2 A2?")})...),
+		}, releaseReports, []Step{awaitStates(fractured), expectStatesAfter(stampTime, fractured)})...),
 
 		// S4 approves A's fix, and first compares the coin after A has spent it.
 		newEarlyFixTrace("deferred_fix_reverts_owner", append(startB, drop(kindCompare, s4, allOf5)),
@@ -62,8 +63,8 @@ func buildEarlyFixTraces() []Schedule {
 			awaitStates(healed), awaitStates("P2 P2 P2 P2 P2").onCoin(1)),
 
 		newTrace("lying_source_precedes_early_fix", 9,
-			healNetwork(), operate(actionStartWallet, walletP), operate(actionStartWallet, walletA), wait(subscriptionTime),
-			pay(walletP, walletA), awaitStates("A2 A2 A2 A2 A2 A2 A2 A2 A2"), wait(stampTime),
+			healNetwork(), operate(actionStartWallet, walletP), operate(actionStartWallet, walletA),
+			wait(subscriptionTime), pay(walletP, walletA), awaitStates("A2 A2 A2 A2 A2 A2 A2 A2 A2"), wait(stampTime),
 			tellLie(s0, lieMix, s8), slowLoad(s8, 2*segmentLoadTime), restore(s8, 0), start(s8),
 			awaitStates("A2 A2 A2 A2 A2 A2 A2 A2 (A2)"), awaitStates("A2 A2 A2 A2 A2 A2 A2 A2 A2")),
 

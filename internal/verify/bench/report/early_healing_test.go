@@ -10,8 +10,9 @@ import (
 
 func TestCoinThatIsFixedDuringACatchUpHealsWhenItsServerServes(t *testing.T) {
 	const second = time.Second
+	restart := control.ProcessStart{At: 10 * second, ServingAt: 14 * second, IsAfterDataLoss: true}
 	events := timeline{
-		starts:   map[int][]control.ProcessStart{7: {{At: 10 * second, ServingAt: 14 * second, IsAfterDataLoss: true}}},
+		starts:   map[int][]control.ProcessStart{7: {restart}},
 		healings: []fracture.Healing{{At: 9 * second}, {At: 12 * second}, {At: 15 * second}},
 	}
 	events.postponeEarlyHealings()
