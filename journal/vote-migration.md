@@ -75,7 +75,7 @@ Keeping such ANs through the catch-up would spare wallets that check, but would 
 - **Message loss stalled the first version.** The catch-up repeats a range as a new attempt, which suits a quorum. With all 24 peers required and 2% of the messages lost, none of 8 seeded runs ended in 20 s.
   An attempt now retransmits its own unanswered requests.
 - **Its first timeout followed the measured delay,** which includes the retransmissions. The slowest of 150 seeds then took 40 s. With 2 s, the slowest of 60 took 18 s.
-- **Two seconds left a tail of 22 s** among 30 seeds, after three losses of one request. The first timeout is now four times the delay of the other peers' first replies, and the slowest seed takes 7.8 s.
+- **Two seconds left a tail of 22 s** among 30 seeds, after three losses of one request. The first timeout is now four times the delay of the other peers' first replies, and the slowest seed takes 11.5 s.
 - **Under the race detector,** 25 processes on 3 cores once did not serve within 60 s, and took 26 s in a rerun with links timing out; without the detector the same upgrade took 3.6 s.
   The cause was not proved. Retransmissions to a peer that is short of CPU time add to its load, so their timeout now doubles.
 - **`store.Build` looped for ever** on the benchmark's votes, because a reused segment kept those of the previous one.
