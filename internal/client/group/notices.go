@@ -21,14 +21,20 @@ func (*noticeHandler) GetFailingTargets() quorum.Set { return 0 }
 
 func (*noticeHandler) GetWaitTime(coin.ServerIndex) time.Duration { return 0 }
 
-func (*noticeHandler) StartRepairs(wire.RepairNotice, coin.ServerIndex, time.Duration) {}
+// StartRepairs ends the repetitions of notice. Its target is reachable, so that need not back off.
+func (h *noticeHandler) StartRepairs(notice wire.RepairNotice, from coin.ServerIndex, _ time.Duration) {
+	if notice.ID != 0 && h.engine.Size.All().Has(notice.Target) {
+		h.rpc.DeclineNotice(notice.ID, from)
+		h.scheduler.RetryTargets(quorum.Set(0).With(notice.Target))
+	}
+}
 
 func (*noticeHandler) HandleAnswer(coin.ServerIndex, quorum.Set, quorum.Set, time.Duration) {}
 
-// ApplyRecoveries also ends the backoff of the targets that have returned.
+// ApplyRecoveries also leaves the relays that are lost, and ends the backoff of the targets that have returned.
 func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) (isComplete bool) {
 	e, isComplete := &h.engine, true
-	returned := h.rpc.Serving &^ h.serving
+	returned, lost := h.rpc.Serving&^h.serving, h.serving&^h.rpc.Serving
 	h.serving = h.rpc.Serving
 	for _, recovery := range reply.Notice.Recoveries {
 		if e.Size.All().Has(recovery.Server) {
@@ -40,6 +46,7 @@ func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, reply *wire.R
 			isComplete = isComplete && isAccepted
 		}
 	}
+	h.scheduler.LeaveRelays(lost)
 	h.scheduler.RetryTargets(returned)
 	return isComplete
 }

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"slices"
+
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
@@ -73,6 +75,15 @@ func (r *Scheduler) RetryTargets(servers quorum.Set) {
 		t.backoffTimer.Stop()
 		t.failureCount = 0
 		t.startHostRun()
+	}
+}
+
+// LeaveRelays moves the parts of every run away from relays, which have stopped serving.
+func (r *Scheduler) LeaveRelays(relays quorum.Set) {
+	for _, t := range slices.Clone(r.targets) {
+		if t.state == stateRunning {
+			t.run.keepRelays(^relays)
+		}
 	}
 }
 

@@ -146,6 +146,10 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 		return
 	}
 	progress := reply.Collect
+	// A host meets every silent relay, so their number says nothing about a queue of its own.
+	if p.run.target.scheduler.getHost() != nil {
+		p.run.target.timeoutDoublings = 0
+	}
 	p.timeoutCount, p.echo, p.firstReplyDelay = 0, progress.SentAt, cmp.Or(p.firstReplyDelay, e.Now()-p.request.SentAt)
 	p.startTimer(min(progress.Wait, 2*wire.MaxRepairWait))
 	switch header := (wire.BundleHeader{Repair: progress.Repair, Collection: progress.Collection}); {

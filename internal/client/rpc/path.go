@@ -176,7 +176,8 @@ func (c *Caller) sendBundles(calls []*Call, frameBytes int, via Path) {
 
 // DeclineNotice tells relay that notice needs no repetition.
 func (c *Caller) DeclineNotice(notice uint32, relay coin.ServerIndex) {
-	c.sendBundles(nil, 0, Path{Relay: relay, Header: wire.BundleHeader{Declined: notice}})
+	header := wire.BundleHeader{Declined: notice}
+	c.sendBundles(nil, 0, Path{Relay: relay, Header: header, UseStream: c.Engine.Config.IsHost})
 }
 
 // ChooseRelay returns the path through a random serving server outside excluded, or the direct one if there is none.

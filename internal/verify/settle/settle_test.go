@@ -213,6 +213,12 @@ func TestKnownCausesOfLateRepairs(t *testing.T) {
 	}
 }
 
+// The timeouts of five stopped relays once doubled those of a host's later parts.
+func TestHostSettlesSoonAfterItsRelaysReturn(t *testing.T) {
+	t.Parallel()
+	checkSettleTime(t, generateWorkload(2201))
+}
+
 // One coin without enough tickets once limited its owner's whole run to 16 coins a round trip.
 func TestContestedMerchantSettlesWithinTheTarget(t *testing.T) {
 	t.Parallel()
