@@ -23,6 +23,8 @@ type batch struct {
 	queue
 	// err is the result of the commit for store, after publish.
 	err error
+	// onCommit is the OnCommit of store if that is due. Once the commit is published, the user of store may set it.
+	onCommit func()
 }
 
 // hasCreation reports whether b creates its wallet, which also changes rows of others.
@@ -77,6 +79,7 @@ func (b *batch) publish(commitErr error) {
 	s.isCommitting, b.err = false, cmp.Or(commitErr, s.DamageErr())
 	if b.err == nil && len(b.changes) > 0 {
 		s.syncedID.Store(s.header.lastID)
+		b.onCommit = s.OnCommit
 	}
 }
 
@@ -89,8 +92,8 @@ func (b *batch) startCallbacks() {
 	for _, done := range b.callbacks {
 		s.callbacks = append(s.callbacks, func() { done(err) })
 	}
-	if err == nil && len(b.changes) > 0 && s.OnCommit != nil {
-		s.callbacks = append(s.callbacks, s.OnCommit)
+	if b.onCommit != nil {
+		s.callbacks = append(s.callbacks, b.onCommit)
 	}
 	if len(s.callbacks) > 0 && !s.isCallingBack {
 		s.isCallingBack = true
