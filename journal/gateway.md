@@ -44,6 +44,7 @@ A wallet that has sent its fix has no timer, so each way to lose the fix needed 
 | A backup dropped a void fix after the primary had returned. | A relay that has pushed tickets stays responsible for them. |
 | The wallet's poll called a lost fix busy, and the relay then dropped its notice. | An unanswered notice keeps its target pending. |
 | Only the backup answered a keepalive, and nothing repeated the primary's. | The wallet polls again. |
+| A push counted as the answer to a poll whose real answer was lost. | The poll is repeated. |
 | In an outage of 30 s, the second lost keepalive closed the poll that the journal had. | Pushes stay under the last poll that asked for a reply. |
 | The backoff of that outage delayed a lost poll by 9 s after it. | The first answer ends the backoff. |
 | A bound for 25 recoveries in one answer left no room for pushes. | Their sizes are exact. |
@@ -53,15 +54,30 @@ With the last three, a wipe after a reboot of all servers for 30 s settled in 5.
 ## Idle packets
 
 Two NAT paths need 294 polls an hour. The primary answered each, and the backup every third, which made 500 packets. Each now answers one in ten, which makes 323.
-The benchmark had read about 440, because its window held each wallet's second poll, and the backup answered only the third. The phase is now random.
+The benchmark reads 316 and 318. It had read about 440, because its window held each wallet's second poll, and the backup answered only the third. The phase is now random.
 
 The cost is that a wallet notices the loss of both servers, or of its own path, after about two minutes instead of 25 s. Either server reports the loss of the other at the next poll.
 A relay that hears fewer than 19 servers therefore keeps its subscriptions for 4 minutes.
 
 ## What the pacer holds
 
-The storm's payment p99 was four to seven times the quiet one, although the pacer is meant to protect it. A trace of one relay showed that **the pacer holds its set point, and the set point is too high for that goal.**
-It keeps the median queueing at 4 ms plus five times the quiet one: 15 ms here, against a quiet 2.2. The payments' p99 was about ten times that median.
+The storm's payment p99 was four to seven times the quiet one, although the pacer is meant to protect it. A trace of one relay showed that the pacer holds its set point:
+a median queueing of 4 ms plus five times the quiet one, or 15 ms here against a quiet 2.2.
+
+**Wrong guess: that a lower set point would meet the goal.** One run restored five servers in turn, with 60,000 wallets and another limit each time. A second without a restore had a p99 of 12 to 20 ms, with outliers from the shared disk.
+
+| Limit, for a quiet queueing q | Coins | Healed, s | p50 and p99 of the first second, ms | p99 of the heal's later seconds, ms |
+|---|---|---|---|---|
+| 4 ms + 5q, which was kept | 71,000 | 1.84 | 18, 43 | 28 |
+| 2 ms + 3q | 71,000 | 3.17 | 22, 54 | 34, 83 |
+| 1 ms + 2.5q | 71,000 | 3.04 | 18, 143 | 22, 31 |
+| 0.5 ms + 1.5q | 71,000 | 4.21 | 16, 57 | 20, 18, 40 |
+| 4 ms + 5q | 434 | 1.32 | 7, 61 | |
+
+**The first second decides the p99, and the pacer does not control it.** All 25 servers then compare their tables, the target loads its own, and the relays start at their initial rate.
+That second is a tenth of the window, and it misses the goal even with almost no repairs. The catch-up has no pacing. Not tried: pacing it, or starting the relays more slowly while it runs.
+
+The binding signal was nearly always the wallets' queueing, not that of the links. Simulated wallets share processes, so a batch of pushes queues there as it would not in phones.
 
 Most of the load did not depend on the rate. A relay sent 50 collections a second whatever their size, and each is 26 peer messages. Issuing and sealing hardly showed in a relay's profile.
 The pacer thus fell to 700 repairs a second without removing the queue. A paced relay now collects every 75 ms, which gave about 1,080 a second at the same queueing.
@@ -74,3 +90,5 @@ The pacer thus fell to 700 repairs a second without removing the queue. A paced 
 - **Wrong guess: that the allowance could start at half the expected install rate.** A target that installs 5,000 coins a second then got 2.4 s of work at once, and never finished.
   The first allowance now grows only with the round trip: 1,200 coins nearby, and 31,000 across continents, from 7,200.
 - The pacer's rate grew by 2,500 a second in 1.1 s across continents. It now grows exponentially until the queueing first reaches half its limit.
+
+With all of these, `continents-tenth` healed in 4.67 s, and 99% in 3.71. The target served after 1.48 s. The wallet processes were saturated for 0.5 s, and the storm p99 was 567 ms against 223.
