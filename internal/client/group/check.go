@@ -15,7 +15,7 @@ const (
 	// maxCheckSize bounds the coins of one check, and maxCheckCount the checks that run at once.
 	maxCheckSize, maxCheckCount = 1 << 13, 2
 	// A coin that is checked again and again backs off between these delays.
-	minCheckBackoff, maxCheckBackoff = 100 * time.Millisecond, 4 * time.Second
+	minCheckBackoff, maxCheckBackoff = 100 * time.Millisecond, 2 * time.Second
 )
 
 // checkQueue holds the excluded coins that wait for a check on all servers.
@@ -83,15 +83,15 @@ func (g *Group) checkCoins(
 func (g *Group) handleStatuses(_ []ledger.HeldCoin, statuses []check.CoinStatus, hasQuorum bool) {
 	q := &g.checks
 	var retried []coin.Version
+	q.activeCount, q.failureCount = q.activeCount-1, q.failureCount+1
+	if hasQuorum {
+		q.failureCount = 0
+	}
 	retryCount := q.failureCount
 	for index := range statuses {
 		if refusalCount, isRetried := g.applyStatus(&statuses[index], hasQuorum); isRetried {
 			retried, retryCount = append(retried, statuses[index].Version), max(retryCount, int(refusalCount)-1)
 		}
-	}
-	q.activeCount, q.failureCount = q.activeCount-1, q.failureCount+1
-	if hasQuorum {
-		q.failureCount = 0
 	}
 	var delay time.Duration
 	if retryCount > 0 {

@@ -61,11 +61,23 @@ func (r *Scheduler) AddCoins(server coin.ServerIndex, ids []coin.ID) {
 	switch t := r.findOrAddTarget(server); {
 	case t.state == stateIdle:
 		t.startHostRun()
-	// A failed run must end, so that the next one takes the coins of its failed parts.
-	case t.state == stateRunning && !t.run.hasFailed:
+	case t.state == stateRunning:
 		t.run.addToBacklog(ids)
 		t.run.advance()
 	}
+}
+
+// retryPart takes the coins of the failed p again after a backoff, since a host's run may never end.
+// If it does, the next run lists them.
+func (r *run) retryPart(p *part) {
+	queued := p.listQueuedCoins(func(id coin.ID) bool { return !p.isDeferred(id) })
+	r.failedPartCount = min(r.failedPartCount+1, maxFailureCount)
+	r.rpc.Engine.StartTimer(computeBackoff(r.rpc.Engine, r.failedPartCount, maxTargetBackoff), func() {
+		if r.target.run == r && !r.isClosed {
+			r.backlog.addCoins(p.expectsProofs, queued)
+			r.advance()
+		}
+	})
 }
 
 // RetryTargets ends the backoff of servers, which may have become reachable.

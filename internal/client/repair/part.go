@@ -106,7 +106,12 @@ func (p *part) startTimer(wait time.Duration) {
 	caller := p.run.rpc
 	// The replies of paused servers inflate the smoothed round trip. Without a sample, the initial timeout stands in.
 	timeout := minPartTimeout + partRoundTrips*cmp.Or(min(caller.GetRoundTrip(), 2*caller.GetMinRoundTrip()), caller.GetTimeout())
-	timeout = min(timeout<<(p.run.target.timeoutDoublings+p.timeoutCount/maxTimeoutCount), wire.MaxRepairWait)
+	doublingCount := p.run.target.timeoutDoublings + p.timeoutCount/maxTimeoutCount
+	// A host meets every silent relay, so their number says nothing about a queue of its own.
+	if p.run.target.scheduler.getHost() != nil {
+		doublingCount = min(doublingCount, 1)
+	}
+	timeout = min(timeout<<doublingCount, wire.MaxRepairWait)
 	if p.firstReplyDelay != 0 {
 		timeout = min(timeout, minPartTimeout+partRoundTrips*p.firstReplyDelay)
 	}
@@ -146,10 +151,6 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 		return
 	}
 	progress := reply.Collect
-	// A host meets every silent relay, so their number says nothing about a queue of its own.
-	if p.run.target.scheduler.getHost() != nil {
-		p.run.target.timeoutDoublings = 0
-	}
 	p.timeoutCount, p.echo, p.firstReplyDelay = 0, progress.SentAt, cmp.Or(p.firstReplyDelay, e.Now()-p.request.SentAt)
 	p.startTimer(min(progress.Wait, 2*wire.MaxRepairWait))
 	switch header := (wire.BundleHeader{Repair: progress.Repair, Collection: progress.Collection}); {

@@ -35,6 +35,9 @@ type run struct {
 	// hasSentHostFix means that a relay has given a host tickets for the target.
 	hasSentHostFix bool
 	referralCount  uint8
+	// failedPartCount belongs to a host's run.
+	failedPartCount uint8
+	isClosed        bool
 	// awaitsProofWindow means that the backlog waits for the proofWindow.
 	awaitsProofWindow bool
 	// relays holds those that have not failed. A small run uses only the first.
@@ -245,6 +248,9 @@ func (r *run) endPart(p *part, hasFailed bool) {
 	r.removePart(p)
 	r.backlog.addCoins(true, p.listQueuedCoins(p.isDeferred))
 	r.hasFailed = r.hasFailed || hasFailed
+	if hasFailed && r.target.scheduler.getHost() != nil {
+		r.retryPart(p)
+	}
 	r.advance()
 }
 
@@ -312,6 +318,7 @@ func (r *run) probeRelays(reachable quorum.Set) {
 }
 
 func (r *run) close() {
+	r.isClosed = true
 	r.probe.Close()
 	for _, p := range r.parts {
 		p.close()

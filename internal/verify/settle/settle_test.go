@@ -213,7 +213,7 @@ func TestKnownCausesOfLateRepairs(t *testing.T) {
 	}
 }
 
-// The timeouts of five stopped relays once doubled those of a host's later parts.
+// The timeouts of stopped relays once doubled those of a host's later parts.
 func TestHostSettlesSoonAfterItsRelaysReturn(t *testing.T) {
 	t.Parallel()
 	checkSettleTime(t, generateWorkload(2201))
