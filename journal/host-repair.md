@@ -64,6 +64,16 @@ The earlier design took 3.3 s on 32 idle cores, with a p99 of 306 ms against a q
 
 The four workers set the pace, at 12 µs of CPU time a coin. Listing, scheduling and confirming take under 2 µs.
 
+Four variants ran once each on those cores, with 40,000 accounts and 111,000 fractured coins. The quiet p99 varies as much
+as the storm's, so these runs rank only the healing time.
+
+| Variant | Healed, s | Quiet p99, ms | Storm p99, ms |
+|---|---|---|---|
+| Default | 0.96 | 23 | 34 |
+| The window ignores the payment delay | 1.02 | 33 | 28 |
+| Workers at a lower priority | 0.97 | 118 | 25 |
+| Two workers | 1.69 | 21 | 53 |
+
 ## What failed
 
 - A hosted `Repair` waited while its target made progress for any account, with a delay of 0. The simulator's hosted seeds ran for ever.
@@ -72,6 +82,8 @@ The four workers set the pace, at 12 µs of CPU time a coin. Listing, scheduling
 - The window grew to 96 parts that only waited for the four workers, so halving it changed nothing. It now also shrinks when over five parts wait for each.
 - A window that follows the payment delay alone would stay at its minimum whenever something else slows payments, such as the loss
   of a near server. On a round trip of 300 ms that is about 3,000 coins a second. It therefore stops shrinking at one busy worker.
+- A part's timeout doubled with every stopped relay, and a failed part waited for the end of its run. In `verify/settle`, a target
+  then stalled for 7 to 11 s after an outage. The timeout now doubles once, and a failed part is repeated after its own backoff.
 - Dropping the `repair` events broke tenants that listen for them. A wallet with subscribers still gets them.
 
 ## Left open
