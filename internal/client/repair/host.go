@@ -58,10 +58,10 @@ func (r *Scheduler) getHost() *hostState {
 
 // AddCoins starts the repair of ids on server in a host. Unlike a wallet's, its run lists the Holdings only once.
 func (r *Scheduler) AddCoins(server coin.ServerIndex, ids []coin.ID) {
-	switch t := r.findOrAddTarget(server); {
-	case t.state == stateIdle:
+	switch t := r.findOrAddTarget(server); t.state {
+	case stateIdle:
 		t.startHostRun()
-	case t.state == stateRunning:
+	case stateRunning:
 		t.run.addToBacklog(ids)
 		t.run.advance()
 	}
