@@ -25,7 +25,8 @@
 //     online wallets' fractured coins pass on all 25.
 //   - online_fractured_coins: The coins that those two cover: their owners did not wake after that process start.
 //   - confirmed_seconds: As heal_seconds, until the owners have the target's confirmation too. An owner that had no
-//     reply is asked every 100 ms. Hosts are asked about the 32 coins that healed last in each such interval.
+//     reply is asked every 100 ms, or up to every second while many wait for their next polls. Hosts are asked about
+//     the 32 coins that healed last in each 100 ms.
 //   - wake_to_heal_p99_seconds, wakes_with_fractured_coins: From the wake of a wallet with fractured coins until it has
 //     none, even if it sleeps in between, and the number of such wakes. They omit the wakes of the final checks.
 //   - settle_seconds: From the end of the last fault until every coin that a fault fractured, and whose owner is
