@@ -74,6 +74,17 @@ as the storm's, so these runs rank only the healing time.
 | Workers at a lower priority | 0.97 | 118 | 25 |
 | Two workers | 1.69 | 21 | 53 |
 
+`host-storm-fails-payments` failed no payment in any run. It meets its p99 limit only with spare cores, so it is in `slow.txt`.
+
+| Accounts | Cores for all 26 processes | Runs | Healed, s | Quiet p99, ms | Storm p99, ms | Result |
+|---|---|---|---|---|---|---|
+| 120,000 | 14 | 1 | 1.4 | 9 | 46 | Passes |
+| 10,000 | 4 | 3 | 1.1 to 1.7 | 51 to 63 | 421 to 571 | Fails |
+| 5,000 | 2 | 2 | 2.1 to 2.6 | 60 to 73 | 415 to 634 | Fails |
+| 5,000, a restart without a restore | 2 | 1 | 1.1 | 87 | 213 | Passes |
+
+The cause of the failures is unknown. In the 2.1 s run, the host used 0.44 s of CPU time and the restored server 0.30 s.
+
 ## What failed
 
 - A hosted `Repair` waited while its target made progress for any account, with a delay of 0. The simulator's hosted seeds ran for ever.
