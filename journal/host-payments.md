@@ -58,6 +58,21 @@ A gain is the share that the profiles gave the removed work, since the noise exc
 Against the stub, the shared checks and sockets took the total from 1.07 ms to 0.82 in the quietest runs.
 In the benchmark at 2,500 payments a second it was 1.4 to 1.45 ms, of which much is the waking of threads and small batches.
 
+## A million accounts
+
+One run on 14 cores, without the final audit: `host-million` with 2,000 payments a second for 24 s, 5 million coins, and 90,000 stale changes. No payment failed.
+
+| Figure | Measured | Target |
+|---|---|---|
+| From the start to the first response | 0.6 s | 3 s |
+| Peak memory, with the storm | 1,661 MB | 2 GB |
+| CPU time for a payment, with the storm's repairs | **1.93 ms** | 0.7 ms |
+| Payment p99, quiet and in the storm | **111 and 258 ms** | a factor of 2 |
+| 85,832 fractured coins healed | 1.79 s | |
+| Seeding the host; the prelude | 22 s; 4,120 changes a second | |
+
+With 5,000 payments a second offered to 300,000 accounts, the 14 cores completed about 2,300, and the host used 4.7 of them. Refused sends were then most of the requests.
+
 ## What failed, and what is left
 
 - **Huge pages for the heap** changed nothing: 1,072 µs against 1,070.
