@@ -20,8 +20,8 @@ import (
 
 var (
 	overloadSeedCount = flag.Int64("overload-seeds", 0, "number of generated overloads, from -first-seed")
-	overtime          = flag.Duration("overtime", time.Second, "virtual time for which an overload runs on after it has missed its limit")
-	maxLoadFactor     = flag.Float64("max-load-factor", 2, "highest rate of a generated overload, as a multiple of the capacity")
+	overtime          = flag.Duration("overtime", time.Second, "virtual time that a run continues beyond its limit")
+	maxLoadFactor     = flag.Float64("max-load-factor", 2, "highest generated rate, as a multiple of the capacity")
 	burstFactor       = flag.Float64("burst-factor", 2, "rate of the burst, as a multiple of the capacity")
 	burstTime         = flag.Duration("burst-time", 2*time.Second, "duration of the burst")
 	logsProgress      = flag.Bool("log-progress", false, "print the backlog and the traffic of each second of an overload")

@@ -82,7 +82,7 @@ func (g *generator) drawWalletKind() {
 	}
 }
 
-// drawSecondRollback repeats the first restore or wipe of some workloads, during the recovery or repair that follows it.
+// drawSecondRollback repeats the first restore or wipe of some workloads, during its recovery or repair.
 func (g *generator) drawSecondRollback() {
 	index := slices.IndexFunc(g.Faults, Fault.LosesData)
 	if index < 0 || !g.drawBool(0.25) {

@@ -32,7 +32,8 @@ func TestGeneratedWorkloadsAreValidVariedAndWithinBounds(t *testing.T) {
 			}
 		}
 		fractureBound := min(lostCoinCount+int(w.TransfersPerSecond*float64(w.Duration)), w.Coins)
-		if bits.OnesCount32(lostServers) > 6 || fractureBound > MaxTargetFractures || w.Duration > 20 || w.TransfersPerSecond < 20 {
+		lostServerCount := bits.OnesCount32(lostServers)
+		if lostServerCount > 6 || fractureBound > MaxTargetFractures || w.Duration > 20 || w.TransfersPerSecond < 20 {
 			t.Fatalf("seed %d exceeds a bound: %s", seed, text)
 		}
 		for name, isPresent := range map[string]bool{
