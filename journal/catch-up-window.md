@@ -32,8 +32,14 @@ Simulated seconds and megabytes offered to the link, from the tests of `slow_lin
 | 400 kB/s a connection, epochs of 10 s | 39 s, 93 MB | 15 s, 61 MB |
 | 4 MB/s, epochs of 3 s | 18 s, 70 MB | 14 s, 55 MB |
 
-`short-epochs-stop-catch-up` passed in 50 and 51 s of its 60, on two cores. Only one to three blocks finish in each epoch of 4 s, although the link
-stays full: 11 MB arrive for a table of 1.8 MB. The other bytes were not traced. An epoch shorter than one block's transfer, 115 kB, still finishes nothing.
+## Late lists
+
+With the window alone, `short-epochs-stop-catch-up` passed twice in about 50 s of its 60, and later failed twice. A count of the received bytes showed why:
+incarnation sets filled the first 1.5 s of each epoch of 4 s, one block then finished, and most lists arrived after their epoch and were dropped.
+
+Such a list is now kept, up to a million records. The next attempt builds its sketch from it, so the source sends only what differs, and no record crosses the link twice.
+A late list proves nothing: the block still needs a recovery quorum's digests of the current epoch, under a key that is drawn after the list arrived.
+A false one costs a full list. `TestFalseListOfAnEarlierEpochChangesNoRecord` shows that. The case then passed twice, in 34 and 43 s with its set-up. The figures above precede this change.
 
 ## What failed
 

@@ -207,6 +207,63 @@ func TestUnlistedTransferCostsAComparisonOneMoreSketch(t *testing.T) {
 	}
 }
 
+// catchUpAfterLateLists delivers each first list of an empty target in a later epoch, changed by editList.
+// It returns the number of records in those lists, and in the later ones.
+func catchUpAfterLateLists(t *testing.T, editList func([]wire.BlockRecord)) (lateCount, laterCount int) {
+	t.Helper()
+	const coinCount = 3 * store.BlockSize
+	f := newSharedStoreFleet(t, catchUpTestSize, coinCount, computeCurrentState)
+	target, late, isLate := f.startNode(0, f.openEmptyStore(0)), [][]byte{}, true
+	f.isDropped = func(_, _ coin.ServerIndex, data []byte) bool {
+		reply := parseAs[*wire.CompareReply](data)
+		if reply == nil || reply.Mode == wire.CompareDigest {
+			return false
+		}
+		for _, report := range reply.Blocks {
+			if !isLate {
+				laterCount += len(report.Idle)
+				continue
+			}
+			lateCount += len(report.Idle)
+			editList(report.Idle)
+		}
+		late = append(late, wire.EncodePeerMessage(reply))
+		return isLate
+	}
+	f.runSteps(20)
+	isLate = false
+	peer, epoch := f.hosts[1].node.writer, target.GetStatus().Epoch
+	peer.RunStep(peer.beginCatchUp)
+	peer.RunStep(peer.beginServing)
+	for deadline := f.now + time.Second; target.GetStatus().Epoch == epoch && f.now < deadline; {
+		f.runSteps(1)
+	}
+	target.HandlePeerMessages(2, late)
+	f.runUntilServing(time.Second)
+	requireCurrentRecords(t, target, coinCount)
+	if lateCount != coinCount {
+		t.Fatalf("the late lists have %d records, expected %d", lateCount, coinCount)
+	}
+	return lateCount, laterCount
+}
+
+func TestListOfAnEarlierEpochIsNotTransferredAgain(t *testing.T) {
+	if _, laterCount := catchUpAfterLateLists(t, func([]wire.BlockRecord) {}); laterCount != 0 {
+		t.Errorf("%d records were listed again, expected 0", laterCount)
+	}
+}
+
+func TestFalseListOfAnEarlierEpochChangesNoRecord(t *testing.T) {
+	lateCount, laterCount := catchUpAfterLateLists(t, func(records []wire.BlockRecord) {
+		records[0].Record.Tag[9]++
+		records[1].Record.Generation++
+		records[2].Record.Generation += 16
+	})
+	if laterCount < lateCount {
+		t.Errorf("%d records were listed again, expected all %d after the mismatch", laterCount, lateCount)
+	}
+}
+
 func TestFalseSourceCostsNoTimeout(t *testing.T) {
 	const liar = 1
 	f, falseCount := startCatchUp(t, 0, nil, getCurrentPeerState), 0

@@ -77,6 +77,7 @@ type progress struct {
 	retries               retryTimer
 	// retryAllowance is how many retries the next tick may start without a backoff, because earlier ones have succeeded.
 	retryAllowance int
+	lateLists      lateLists
 	// window and roundTrips are zero until the first range starts.
 	window     *comparisonWindow
 	roundTrips roundTrips
@@ -221,6 +222,7 @@ func (c *progress) markFinished(block int) {
 	if !c.finished[block] {
 		c.finished[block] = true
 		c.finishedCount++
+		c.lateLists.removeList(block)
 	}
 	for c.isFinished(c.firstUnfinished) {
 		c.firstUnfinished++
@@ -233,7 +235,11 @@ func (c *CatchUp) admitRange(firstBlock, endBlock int, now time.Duration) *block
 	if c.store.IsBlockLoading(firstBlock) {
 		return nil
 	}
-	share, isFitting := c.window.planShare(endBlock-firstBlock, c.store.GetBlockRevision(firstBlock) != 0)
+	isStored := c.store.GetBlockRevision(firstBlock) != 0
+	if listedEnd := c.lateLists.findListedEnd(firstBlock, endBlock); listedEnd > firstBlock {
+		isStored, endBlock = true, listedEnd
+	}
+	share, isFitting := c.window.planShare(endBlock-firstBlock, isStored)
 	// Any coin may differ, whatever the earlier ranges showed.
 	if !isFitting || !c.store.AdmitAdoptions(c.window.openBlockCount*wire.BlockSize, share.blockCount*wire.BlockSize) {
 		return nil

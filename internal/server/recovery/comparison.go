@@ -19,6 +19,8 @@ type blockComparison struct {
 	// own is a view of the store, which changes this block only when its comparison finishes.
 	// Discarded records serve here too: only peers' digests make them count.
 	own store.Records
+	// lateList holds records that the source is assumed to have unless it lists others. It predates the attempt's key.
+	lateList []wire.BlockRecord
 	// baseline is nil until the source is verified, and again once isFinished.
 	baseline *store.Records
 	reports  [coin.MaxServers]*wire.BlockReport
@@ -140,10 +142,15 @@ func (b *blockComparison) computeDigest(hasher blockHasher, report *wire.BlockRe
 }
 
 // buildSketch returns the request that makes a peer list its differences from the baseline, or
-// from the own records while there is none.
+// from the own records and the late list while there is none.
 func (b *blockComparison) buildSketch() wire.BlockSketch {
 	base := b.baseline
-	if base == nil {
+	switch {
+	case base != nil:
+	case b.lateList != nil:
+		base = applyReport(&b.own, &wire.BlockReport{Idle: b.lateList})
+		defer recordsPool.Put(base)
+	default:
 		base = &b.own
 	}
 	return wire.BlockSketch{Block: uint32(b.block), Sketch: buildSketch(base.Generations)}

@@ -97,7 +97,9 @@ func (c *CatchUp) startComparison(
 	var requests compareRequests
 	for block := blocks.firstBlock; block < blocks.endBlock; block++ {
 		if !c.finished[block] {
-			r.blocks = append(r.blocks, blockComparison{block: block, own: c.store.ViewBlock(block), awaited: awaited})
+			r.blocks = append(r.blocks, blockComparison{
+				block: block, own: c.store.ViewBlock(block), lateList: c.lateLists.records[block], awaited: awaited,
+			})
 			requests.requestListAndDigests(&r.blocks[len(r.blocks)-1], r.source, peers)
 		}
 	}
@@ -134,8 +136,15 @@ func (c *CatchUp) acceptReply(from coin.ServerIndex, reply *wire.CompareReply) *
 	if r != nil {
 		c.stragglers, r.unanswered = c.stragglers.Without(from), r.unanswered.Without(from)
 		r.openRequests.remove(from, reply.Mode)
+		return r
 	}
-	return r
+	for _, report := range reply.Blocks {
+		block := int(report.Block)
+		if reply.Mode != wire.CompareDigest && block < len(c.finished) && !c.finished[block] {
+			c.lateLists.addList(block, report.Idle)
+		}
+	}
+	return nil
 }
 
 // refreshComparison reports whether r has not ended. If so, it removes from r the skipped peers,
@@ -214,10 +223,13 @@ func (r *rangeComparison) addReply(from coin.ServerIndex, reply *wire.CompareRep
 	reports := reply.Blocks
 	for index := range r.blocks {
 		if b := &r.blocks[index]; len(reports) > 0 && int(reports[0].Block) == b.block {
-			b.addReport(from, reply, &reports[0])
 			if from == r.source {
 				r.listedCount += len(reports[0].Idle)
 			}
+			if from == r.source && b.baseline == nil {
+				reports[0].Idle = mergeLists(b.lateList, reports[0].Idle)
+			}
+			b.addReport(from, reply, &reports[0])
 			reports = reports[1:]
 		}
 	}

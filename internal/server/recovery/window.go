@@ -43,7 +43,8 @@ type comparisonWindow struct {
 // windowShare is the part of a comparisonWindow that one range has.
 type windowShare struct {
 	blockCount, byteCount int
-	// isStored means that the own store has the range's segment, and isReleased that a quorum has replied.
+	// isStored means that the own store or a late list has the range's coins.
+	// isReleased means that a quorum has replied.
 	isStored, isReleased bool
 }
 
