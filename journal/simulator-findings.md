@@ -160,3 +160,9 @@ Seeds 20,000,000 to 20,999,999 ran at 83a9947. Two failed: 20125510, above, and 
 The second was [a bug, since fixed](restore-misses-coin-behind-unsaved-record.md): the coin's holders that answered had a later, unsaved record, which one rollback can undo.
 
 [The checks of voting with locks](simulator-lying-server.md) have their own file.
+
+## After the gateway, hosts and early fixes
+
+Of 47,000 schedules from seed 50,010,000 on, run on a new commit every few minutes, one failed: 50055872 at 0c401d3. The check was wrong.
+A machine had a foreign disk during a failover, and got its own disk back after the failback. Its witness matched, so it served as a replaced process, in an epoch without a quorum.
+The check had identified that process by the disk at the failback, and now also does by the machine's witness (`TestDiskRestoredAfterAFailbackServesOnlyAsAStaleProcess`).

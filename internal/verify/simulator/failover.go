@@ -18,6 +18,7 @@ type standby struct {
 	clockOffset     time.Duration
 	history         diskHistory
 	writtenPosition uint64
+	witnessID       uint64
 }
 
 // swapMachines pauses the server's process, makes its machine the standby, and puts next in its place.
@@ -25,7 +26,8 @@ func (m *machine) swapMachines(next *standby) {
 	if m.process != nil {
 		m.process.isPaused, m.process.wasStandby = true, true
 	}
-	m.standby = &standby{m.fs, m.process, m.bootCount, m.clockOffset, m.history, m.writtenPosition}
+	m.standby = &standby{m.fs, m.process, m.bootCount, m.clockOffset, m.history, m.writtenPosition, m.witnessID}
+	m.witnessID = next.witnessID
 	m.fs, m.process, m.bootCount, m.clockOffset, m.history, m.writtenPosition = next.fs, next.process, next.bootCount, next.clockOffset, next.history, next.writtenPosition
 	m.wasRolledBack, m.subscriptionRecords = true, nil
 	m.world.syncCount++
@@ -49,6 +51,14 @@ func (m *machine) failBack() {
 	m.resumedID, m.isResumedIDStale = m.history.lineage.Current, !m.holdsLastServedID(m.history.lineage.Set)
 	if m.history.lineage.Discarded {
 		m.history.addCoveredID(m.lastServedID)
+	}
+}
+
+// noteRestoredWitness follows a restore. After a failback, the disk of the witness resumes a replaced process.
+func (m *machine) noteRestoredWitness() {
+	lineage := &m.history.lineage
+	if m.standby != nil && lineage.Current == m.witnessID && !m.holdsLastServedID(lineage.Set) {
+		m.resumedID, m.isResumedIDStale = m.witnessID, true
 	}
 }
 

@@ -79,6 +79,8 @@ type machine struct {
 	// isResumedIDStale means that the other machine had served under an ID that this one lacked.
 	resumedID        uint64
 	isResumedIDStale bool
+	// witnessID is the incarnation of the last serving process that ended on this machine, whatever disk it has now.
+	witnessID uint64
 
 	// succession is nil unless the server has been replaced.
 	succession *succession
@@ -158,6 +160,9 @@ func (m *machine) crash(kind CrashKind) {
 	if m.process != nil && m.process.hasEarlyFix && !m.isServing() {
 		w.coverage[pathCrashAfterEarlyFix]++
 	}
+	if m.isServing() {
+		m.witnessID = m.history.lineage.Current
+	}
 	m.process = nil
 	m.fs.SetHook(nil)
 	if kind == crashProcess {
@@ -223,6 +228,7 @@ func (m *machine) rollBack(source *snapshot) {
 	}
 	m.fs.ReplaceDirectory(dataDirectory, source.fs)
 	m.history = source.history
+	m.noteRestoredWitness()
 }
 
 // receive hands a message to the process. A paused process gets it on resuming.
