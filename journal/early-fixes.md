@@ -38,9 +38,10 @@ One run each, on 14 cores of a busy machine, without the final audit. The two bu
 | `cold-volume-tenth`, with 22 s of load | 4.8 | 5.84 | 5.48 |
 | Half its coins and 60,000 wallets, at 30 MiB/s | 4.0 | 4.54 | 4.27 |
 | Five continents, 3 million coins, 60,000 of them stale | 0.2 | 3.26; 99% in 3.26 | 3.35; 99% in 2.98 |
-| `continents-tenth`, with 24 s of load | 0.3 | 5.48 | 7.70, in a run whose quiet p99 was already 6.6 s |
+| `continents-tenth`, with 24 s of load | 0.3 | 5.48; 99% in 4.52 | 7.70; 99% in 5.50. Its quiet p99 was already 6.6 s. |
+| The same again | 0.2 | 7.00; 99% in 4.63 | 5.97; 99% in 3.86 |
 
-On the slow volume the heal is 1.15 times the load, from 1.23. Across continents these runs show no gain: few fixes reach the target before it serves, since the median wallet hears of the recovery after 1 to 2 s.
+On the slow volume the heal is 1.15 times the load, from 1.23. Across continents, 99% healed 0.3 and 0.8 s sooner in the two undisturbed pairs. A tail of up to 2.4 s, in both builds, hides that in the total.
 At a tenth of the size the installs are short. The gain at full size, and on four cores, was not measured.
 
 ## Why it is safe

@@ -24,7 +24,7 @@ Three of 92 ranges still needed a second round: a distant source had the record 
 | Recent transfers and the new window: 6 million coins, 14 cores, in a storm | 1.34 |
 | The same with a twentieth of the wallets | 1.03 |
 
-One round of vouching and one of comparison take 0.66 s.
+One round of vouching and one of comparison take 0.66 s. In the full storm on 14 overloaded cores, the server still served only 1.7 to 2.1 s after its start, in three runs.
 
 **Slow disks.** Each reply waits for its peer's sync. A catch-up skips peers that announce slow syncs while 16 others serve, as it skipped them for most ranges of a large table by their backlog.
 Beside 8 disks of 700 ms, a test's recovery then ends within one such sync, and otherwise takes two or more. The cost: such a peer's lone newer record, beyond the rollback bound, is left to anti-entropy's alert.
