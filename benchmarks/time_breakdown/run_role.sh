@@ -1,14 +1,16 @@
 #!/bin/bash
-# Runs one server or wallet role of lodestone-bench beside sample_machine.py, which ends with it.
+# Runs one server, host or wallet role of lodestone-bench beside sample_machine.py, which ends with it.
 #
-# Usage: run_role.sh BENCH_BINARY server|wallets INDEX COORDINATOR_ADDRESS DATA_DIRECTORY OUTPUT_DIRECTORY
+# Usage: run_role.sh BENCH_BINARY server|host|wallets INDEX COORDINATOR_ADDRESS DATA_DIRECTORY OUTPUT_DIRECTORY
 set -euo pipefail
 
 bench=$1 role=$2 index=$3 coordinator=$4 data_directory=$5 output_directory=$6
 first_status_port=7050
 role_flags=() sampler_flags=()
-if [[ $role == server ]]; then
+if [[ $role != wallets ]]; then
 	role_flags=(--listen-host 0.0.0.0)
+fi
+if [[ $role == server ]]; then
 	sampler_flags=(--metrics-url "http://127.0.0.1:$((first_status_port + index))/metrics")
 fi
 

@@ -68,7 +68,7 @@ def read_metrics(url: str) -> dict[str, float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output_path", help="server-INDEX.samples.gz or wallets-INDEX.samples.gz")
+    parser.add_argument("output_path", help="ROLE-INDEX.samples.gz")
     parser.add_argument("--metrics-url", help="the /metrics route of this machine's server")
     parser.add_argument("--interval-s", type=float, default=0.25)
     arguments = parser.parse_args()
