@@ -62,6 +62,8 @@ The earlier design took 3.3 s on 32 idle cores, with a p99 of 306 ms against a q
 | 1, with profiles | 1.67 | 28 | 74 | 3,564 |
 | 2, with a debug log | 1.93 | 22 | 65 | 3,588 |
 
+One run of 26d0dd77 on 32 cores healed in 1.65 s, with a storm p99 of 119 ms against an unusually high quiet p99 of 139.
+
 The four workers set the pace, at 12 µs of CPU time a coin. Listing, scheduling and confirming take under 2 µs.
 
 Four variants ran once each on those cores, with 40,000 accounts and 111,000 fractured coins. The quiet p99 varies as much
