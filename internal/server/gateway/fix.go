@@ -171,6 +171,8 @@ func (g *Gateway) HandleFixReplies(
 			t.replyDelay.AddSample(delay)
 		}
 		t.answeredCount, t.answeredAt = t.answeredCount+len(r.coins), now
+		//safeguard:drop subscription-keeps-one-result-for-each-target
+		g.removeEarlierResult(r, now)
 		answered := g.setState(r, stateAnswered, now)
 		r.frame = bytes.Clone(reply.Frame)
 		switch {
@@ -186,6 +188,19 @@ func (g *Gateway) HandleFixReplies(
 			g.counts.DeferredResults++
 		default:
 			out.addResult(r)
+		}
+	}
+}
+
+// removeEarlierResult precedes the answer to r. A wallet awaits one pushed repair for each target, and its polls
+// keep every result for a busy target, so the earlier ones would accumulate.
+func (g *Gateway) removeEarlierResult(r *repair, now time.Duration) {
+	if r.subscription == nil {
+		return
+	}
+	for other := r.subscription.repairs; other != nil; other = other.next {
+		if other.target == r.target && other.state == stateAnswered {
+			g.setState(other, stateRemoved, now)
 		}
 	}
 }

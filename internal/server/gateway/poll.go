@@ -32,12 +32,19 @@ func (g *Gateway) HandlePoll(poll *wire.Poll, origin *route.Origin, view *View, 
 			notice.Recoveries = append(notice.Recoveries, g.view.describeRecovery(server, from))
 		}
 	}
-	isRepeated := false
+	var renewed *subscription
 	if !origin.Route.IsRelayed() && (origin.IsKeyed || origin.Route.Endpoint.Stream != 0) {
-		isRepeated = g.subscribe(notice, poll, origin, now)
+		renewed = g.subscribe(notice, poll, origin, now)
 	}
+	isRepeated := notice.IsSubscribed && renewed == nil
 	if poll.IsKeepalive && (isRepeated || !g.hasNews(notice, poll)) {
 		return nil
+	}
+	//safeguard:false poll-answer-counts-toward-amplification
+	if renewed != nil {
+		// The answer has used this part of the poll's size.
+		path := &renewed.path
+		path.Renew(path.Endpoint, path.Client, origin.Size-1-notice.ComputeMaxPacketSize()/wire.MaxAmplification)
 	}
 	return notice
 }
@@ -55,20 +62,22 @@ func (g *Gateway) hasNews(notice *wire.Notice, poll *wire.Poll) bool {
 	return notice.NeedsPoll || slices.ContainsFunc(notice.Recoveries, isNews)
 }
 
-// subscribe renews the subscription of origin, and completes notice.
-// It reports whether poll repeats an earlier one, as the echo of a cookie does.
-func (g *Gateway) subscribe(notice *wire.Notice, poll *wire.Poll, origin *route.Origin, now time.Duration) bool {
+// subscribe renews and returns the subscription of origin, and completes notice.
+// It returns nil if the table is full, or if poll repeats an earlier one, as the echo of a cookie does.
+func (g *Gateway) subscribe(
+	notice *wire.Notice, poll *wire.Poll, origin *route.Origin, now time.Duration,
+) (renewed *subscription) {
 	s := g.subscriptions.findOrAdd(identifySender(origin), poll.Subscriber)
 	if s == nil {
-		return false
+		return nil
 	}
 	notice.IsSubscribed = true
 	if origin.Route.Endpoint.Stream == 0 {
 		notice.Cookie = g.computeCookie(origin.Route.Endpoint)
 	}
 	// A retransmission or a replay changes nothing, and only repeats the answer.
-	isRenewal := s.isRestored || s.subscriber != poll.Subscriber || s.sequence < poll.Sequence
-	if isRenewal {
+	if s.isRestored || s.subscriber != poll.Subscriber || s.sequence < poll.Sequence {
+		renewed = s
 		// The wallet keeps a keepalive open only until its next poll.
 		isUnknown := s.isRestored || s.polledAt == 0 || s.subscriber != poll.Subscriber ||
 			s.path.Endpoint != origin.Route.Endpoint
@@ -83,15 +92,11 @@ func (g *Gateway) subscribe(notice *wire.Notice, poll *wire.Poll, origin *route.
 	}
 	g.queueSubscription(s, priorityNormal)
 	if poll.IsKeepalive || s.path.Endpoint != origin.Route.Endpoint || s.sequence != poll.Sequence {
-		return !isRenewal
+		return renewed
 	}
 	g.addRepairNotices(notice, s, now)
 	s.addResults(notice, min(wire.MaxAmplification*origin.Size, wire.MaxDatagramSize))
-	if isRenewal {
-		// The answer has used this part of the poll's size.
-		s.path.Renew(s.path.Endpoint, s.path.Client, origin.Size-1-notice.ComputeMaxPacketSize()/wire.MaxAmplification)
-	}
-	return !isRenewal
+	return renewed
 }
 
 // computeCookie returns a value other than 0 that only a receiver at endpoint can learn.

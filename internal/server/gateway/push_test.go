@@ -241,3 +241,44 @@ func TestPollOfAWalletWhoseFixIsLostDoesNotEndItsNotices(t *testing.T) {
 	r.runFor(stepTime)
 	requireEqual(t, "the number of notices after a peer has returned", len(w.notices), lapsedCount+1)
 }
+
+func TestRepeatedPushedRepairsLeaveOneResultForEachTarget(t *testing.T) {
+	const repairCount = 20
+	r := newTestRelay(t)
+	r.isPaced = true
+	w := r.subscribeWallet()
+	r.pushTickets(w, 5, 9)
+	// The wallet never reports the recovery as handled, nor the result as received.
+	w.poll.Busy = 1 << testTarget
+	for range repairCount {
+		r.sendFixes(w.buildFix(1))
+		r.acceptFixes()
+		w.poll.IsKeepalive = true
+		r.sendPoll(w)
+		r.runFor(stepTime)
+	}
+	requireEqual(t, "the number of deferred results", r.GetCounts().DeferredResults, repairCount)
+	requireEqual(t, "the number of repairs, which are one result and one notice", len(r.repairs), 2)
+}
+
+func TestAnswerToAKeepaliveCountsTowardTheAmplificationLimit(t *testing.T) {
+	r := newTestRelay(t)
+	for server := range fleetSize.All().Members() {
+		r.view.Incarnations[server], r.links[server].Repair.Issuers = 1, fleetSize.All()
+	}
+	r.runFor(stepTime)
+	w := r.addWallet(0)
+	w.origin.Size = wire.MinPollSize
+	w.poll = wire.Poll{Partner: testPartner, IsKeepalive: true, Pending: fleetSize.All()}
+	size, pushCount := r.sendPoll(w).ComputeMaxPacketSize(), 0
+	for end := r.now + wire.PollInterval; r.now < end; r.now += tickInterval {
+		var out Output
+		r.Tick(&out, new(r.view), &r.links, false, r.now)
+		for _, push := range out.Pushes {
+			size, pushCount = size+push.Notice.ComputeMaxPacketSize(), pushCount+1
+		}
+	}
+	if limit := wire.MaxAmplification * w.origin.Size; size > limit || pushCount == 0 {
+		t.Errorf("the answer and %d pushes have up to %d bytes, expected a push and at most %d", pushCount, size, limit)
+	}
+}
