@@ -81,7 +81,9 @@ func (w *comparisonWindow) releaseShare(share *windowShare, listedCount int, sta
 	isCongested := now-startedAt > w.roundTrip+maxQueueing && w.bytes.GetSize() > parallelWindowBytes
 	w.bytes.Release(share.byteCount, isCongested, startedAt, now)
 	if share.isStored {
-		w.meanListedCount += (float64(listedCount)/float64(share.blockCount) - w.meanListedCount) / 4
+		// Repeated replies count too. Above wire.BlockSize a block might never fit the window again.
+		blockListedCount := min(float64(listedCount)/float64(share.blockCount), wire.BlockSize)
+		w.meanListedCount += (blockListedCount - w.meanListedCount) / 4
 	}
 }
 

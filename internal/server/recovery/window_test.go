@@ -41,3 +41,16 @@ func TestOnlySlowRangesLetANewEpochShrinkTheWindow(t *testing.T) {
 		t.Errorf("%d blocks fit after an epoch in which no range finished, expected 1", blockCount)
 	}
 }
+
+// A faulty source may repeat its list any number of times before the quorum replies.
+func TestRepeatedListsLeaveRoomForABlock(t *testing.T) {
+	w := newComparisonWindow(0)
+	share, _ := w.planShare(1, true)
+	w.acquireShare(&share)
+	w.releaseShare(&share, 10_000*wire.BlockSize, 0, time.Millisecond)
+	w.endShare(&share)
+	w.restart(0)
+	if fillWindow(w, true) == 0 {
+		t.Error("no block fits the smallest window while none is in flight")
+	}
+}
