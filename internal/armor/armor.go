@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"unicode"
 	"unicode/utf8"
 
@@ -20,10 +21,12 @@ import (
 // MaxTextSize is the largest input of [Decode] in bytes, white space included.
 const MaxTextSize = 64 << 20
 
+// FirstVersion is the format version of [Encode] and [Decode].
+const FirstVersion = 1
+
 const (
-	formatVersion = "1"
-	lengthSize    = 4
-	checksumSize  = 8
+	lengthSize   = 4
+	checksumSize = 8
 )
 
 var (
@@ -38,20 +41,25 @@ var (
 	prefixPattern = regexp.MustCompile(`lodestone-([a-z-]{1,24})-(\d{1,4}):`)
 )
 
-func buildPrefix(kind string) string { return "lodestone-" + kind + "-" + formatVersion + ":" }
+func buildPrefix(kind string, version int) []byte {
+	return []byte("lodestone-" + kind + "-" + strconv.Itoa(version) + ":")
+}
 
-func computeChecksum(kind string, data []byte) []byte {
+func computeChecksum(prefix, data []byte) []byte {
 	digest := sha256.New()
-	digest.Write([]byte(buildPrefix(kind)))
+	digest.Write(prefix)
 	digest.Write(data)
 	return digest.Sum(nil)[:checksumSize]
 }
 
 // Encode returns body as one line of ASCII without a line end.
-func Encode(kind string, body []byte) []byte {
-	data := make([]byte, 0, lengthSize+len(body)+checksumSize)
+func Encode(kind string, body []byte) []byte { return EncodeVersion(kind, FirstVersion, body) }
+
+// EncodeVersion is [Encode] for a format version of kind. A reader that lacks that version asks for an upgrade.
+func EncodeVersion(kind string, version int, body []byte) []byte {
+	prefix, data := buildPrefix(kind, version), make([]byte, 0, lengthSize+len(body)+checksumSize)
 	data = append(binary.BigEndian.AppendUint32(data, uint32(len(body))), body...)
-	return encoding.AppendEncode([]byte(buildPrefix(kind)), append(data, computeChecksum(kind, data)...))
+	return encoding.AppendEncode(prefix, append(data, computeChecksum(prefix, data)...))
 }
 
 // ContainsPrefix reports whether text contains the start of a result of [Encode] of any kind.
@@ -62,7 +70,7 @@ func ContainsPrefix(text string) bool { return prefixPattern.MatchString(text) }
 // and quoted-printable line breaks within it. An error wraps [ErrMalformed] or
 // [ErrTooLarge] and never quotes the body.
 func Decode(kind string, text []byte) ([]byte, error) {
-	bodies, err := DecodeAll(kind, text)
+	bodies, err := DecodeAll(kind, FirstVersion, text)
 	if len(bodies) > 0 && (err != nil || slices.ContainsFunc(bodies, func(body []byte) bool { return !bytes.Equal(body, bodies[0]) })) {
 		// Choosing one would silently drop the others.
 		return nil, fmt.Errorf("%w: the text holds more than one %s, and they differ; pass one at a time", ErrMalformed, kind)
@@ -73,17 +81,23 @@ func Decode(kind string, text []byte) ([]byte, error) {
 }
 
 // DecodeAll is [Decode] for one or more strings, which may differ. It returns the bodies of the valid ones in order, and the error of the first other.
-func DecodeAll(kind string, text []byte) (bodies [][]byte, err error) {
+// It reads those of the highest format version up to maxVersion that text has.
+func DecodeAll(kind string, maxVersion int, text []byte) (bodies [][]byte, err error) {
 	if len(text) > MaxTextSize {
 		return nil, fmt.Errorf("%w: more than %d bytes, the limit for a %s", ErrTooLarge, MaxTextSize, kind)
 	}
-	text, prefix := normalizeText(text), []byte(buildPrefix(kind))
-	_, rest, hasPrefix := bytes.Cut(text, prefix)
+	text = normalizeText(text)
+	var prefix, rest []byte
+	hasPrefix := false
+	for version := maxVersion; version >= FirstVersion && !hasPrefix; version-- {
+		prefix = buildPrefix(kind, version)
+		_, rest, hasPrefix = bytes.Cut(text, prefix)
+	}
 	if !hasPrefix {
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, describeMissingPrefix(kind, text))
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, describeMissingPrefix(kind, maxVersion, text))
 	}
 	for encoded := range bytes.SplitSeq(rest, prefix) {
-		if body, bodyErr := decodeBody(kind, encoded); bodyErr == nil {
+		if body, bodyErr := decodeBody(kind, prefix, encoded); bodyErr == nil {
 			bodies = append(bodies, body)
 		} else if err == nil {
 			err = fmt.Errorf("%w: %w", ErrMalformed, bodyErr)
@@ -92,8 +106,8 @@ func DecodeAll(kind string, text []byte) (bodies [][]byte, err error) {
 	return bodies, err
 }
 
-// decodeBody decodes the start of encoded, the text after a prefix.
-func decodeBody(kind string, encoded []byte) ([]byte, error) {
+// decodeBody decodes the start of encoded, the text after prefix.
+func decodeBody(kind string, prefix, encoded []byte) ([]byte, error) {
 	const lengthCharacterCount = 8
 	header, err := decodeCharacters(kind, encoded, lengthCharacterCount)
 	if err != nil {
@@ -108,7 +122,7 @@ func decodeBody(kind string, encoded []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if int64(len(data)) < end || !bytes.Equal(data[end:], computeChecksum(kind, data[:end])) {
+	if int64(len(data)) < end || !bytes.Equal(data[end:], computeChecksum(prefix, data[:end])) {
 		return nil, fmt.Errorf("the %s is altered, or truncated and followed by other text: its checksum does not match; copy it again", kind)
 	}
 	return data[lengthSize:end], nil
@@ -161,15 +175,15 @@ func removeIgnored(text []byte) []byte {
 	return kept
 }
 
-func describeMissingPrefix(kind string, text []byte) error {
+func describeMissingPrefix(kind string, maxVersion int, text []byte) error {
 	match := prefixPattern.FindSubmatch(text)
 	switch {
 	case len(text) == 0:
 		return fmt.Errorf("the text is empty, expected a %s", kind)
 	case match == nil:
-		return fmt.Errorf("the text does not contain %q; it is truncated, or not a %s", buildPrefix(kind), kind)
+		return fmt.Errorf("the text does not contain %q; it is truncated, or not a %s", "lodestone-"+kind+"-", kind)
 	case string(match[1]) != kind:
 		return fmt.Errorf("the text is a %s, expected a %s", match[1], kind)
 	}
-	return fmt.Errorf("%s format version is %s, expected %s; upgrade lodestone", kind, match[2], formatVersion)
+	return fmt.Errorf("%s format version is %s, expected %d; upgrade lodestone", kind, match[2], maxVersion)
 }

@@ -105,7 +105,10 @@ func (b *Backup) Encode(passphrase string) ([]byte, error) {
 func (b *Backup) Write(output io.Writer, passphrase string) error {
 	flags := encodeFlag(passphrase != "", backupIsEncrypted) | encodeFlag(b.HasLabels, backupHasLabels) |
 		encodeFlag(b.records != nil, backupHasStream|backupIsCurrent) | encodeFlag(b.IsHost, backupIsHost)
-	parts := &partWriter{output: output, part: append(bytes.Clone(b.FleetID[:]), flags)}
+	parts := &partWriter{output: output, version: armor.FirstVersion, part: append(bytes.Clone(b.FleetID[:]), flags)}
+	if b.records != nil {
+		parts.version = contentVersion
+	}
 	if passphrase == "" {
 		return writeAndClose(parts, b.writePlaintext)
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,6 +109,19 @@ func TestBackupMatchesGoldenVector(t *testing.T) {
 	config := buildConfig(t)
 	requireSuccess(t, restoreText(t, config, readFile(t, "testdata/version2/wallet.backup")))
 	requireSampleWallet(t, openStore(t, config))
+}
+
+// Earlier releases read only version 1, and call content that they cannot parse invalid.
+func TestBackupWithContentHasAVersionThatEarlierReadersRefuse(t *testing.T) {
+	text, err := buildMerchantBackup(1).Encode("")
+	requireSuccess(t, err, restoreText(t, buildConfig(t), text))
+	_, earlierErr := armor.Decode(backupKind, text)
+	laterErr := restoreText(t, buildConfig(t), armor.EncodeVersion(backupKind, contentVersion+1, nil))
+	for expected, err := range map[string]error{"is 2, expected 1": earlierErr, "is 3, expected 2": laterErr} {
+		if err == nil || !strings.Contains(err.Error(), "version "+expected+"; upgrade lodestone") {
+			t.Errorf("error %v, expected that the version %s", err, expected)
+		}
+	}
 }
 
 // FuzzRestoreBackup fuzzes the body, which the checksum would otherwise shield.

@@ -2,11 +2,11 @@ package walletstore
 
 import (
 	"bufio"
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"example.com/lodestone/internal/armor"
 	"example.com/lodestone/internal/textinput"
@@ -14,14 +14,20 @@ import (
 
 const (
 	backupKind = "backup"
+	// contentVersion is the format version of the lines of a backup with content. A key file keeps armor.FirstVersion.
+	contentVersion = 2
 	// partSize is the number of bytes that one line of a backup carries.
 	partSize = 1 << 20
 )
 
+// backupPrefixPattern matches the start of a line of each version up to contentVersion. Its matches have one length.
+var backupPrefixPattern = regexp.MustCompile("lodestone-" + backupKind + "-[12]:")
+
 // partWriter writes bytes as lines of armored text.
 type partWriter struct {
-	output io.Writer
-	part   []byte
+	output  io.Writer
+	version int
+	part    []byte
 }
 
 func (w *partWriter) Write(data []byte) (size int, err error) {
@@ -35,7 +41,7 @@ func (w *partWriter) Write(data []byte) (size int, err error) {
 func (w *partWriter) Close() error { return w.writeLine(w.part) }
 
 func (w *partWriter) writeLine(part []byte) error {
-	_, err := w.output.Write(append(armor.Encode(backupKind, part), '\n'))
+	_, err := w.output.Write(append(armor.EncodeVersion(backupKind, w.version, part), '\n'))
 	return err
 }
 
@@ -53,20 +59,22 @@ type partReader struct {
 func newPartReader(input io.Reader) *partReader {
 	lines := bufio.NewScanner(textinput.NewReader(input))
 	lines.Buffer(nil, armor.MaxTextSize+1)
-	prefix, _, _ := bytes.Cut(armor.Encode(backupKind, nil), []byte(":"))
-	prefix = append(prefix, ':')
+	prefixSize := len(backupPrefixPattern.Find(armor.Encode(backupKind, nil)))
 	// A part ends at the next prefix, not at a line end, because an editor may have wrapped it.
 	searchedSize, hasPrefix := 0, false
 	lines.Split(func(text []byte, isAtEnd bool) (size int, part []byte, err error) {
-		for index := 0; index >= 0; {
-			if index = bytes.Index(text[searchedSize:], prefix); index >= 0 && hasPrefix {
-				size, searchedSize, hasPrefix = searchedSize+index, 0, false
-				return size, text[:size], nil
-			} else if index >= 0 {
-				searchedSize, hasPrefix = searchedSize+index+len(prefix), true
+		for {
+			match := backupPrefixPattern.FindIndex(text[searchedSize:])
+			if match == nil {
+				break
 			}
+			if hasPrefix {
+				size, searchedSize, hasPrefix = searchedSize+match[0], 0, false
+				return size, text[:size], nil
+			}
+			searchedSize, hasPrefix = searchedSize+match[1], true
 		}
-		if searchedSize = max(searchedSize, len(text)-len(prefix)); isAtEnd {
+		if searchedSize = max(searchedSize, len(text)-prefixSize); isAtEnd {
 			return len(text), text, bufio.ErrFinalToken
 		}
 		return 0, nil, nil
@@ -105,7 +113,7 @@ func (r *partReader) readParts() ([][]byte, error) {
 	case !isPart:
 		return nil, io.EOF
 	}
-	return armor.DecodeAll(backupKind, r.lines.Bytes())
+	return armor.DecodeAll(backupKind, contentVersion, r.lines.Bytes())
 }
 
 // explainFailure returns the cause of a failure to decode the bytes of r.
