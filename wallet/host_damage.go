@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/client/claim"
 	"example.com/lodestone/internal/walletstore"
 )
 
@@ -81,5 +82,7 @@ func (h *Host) replaceIfDamaged(id string) (number uint32, isReplaced bool, err 
 			w.events.close()
 		}
 	}
+	// The replacement has a new number, and so none of the scheduled checks of its sent coins.
+	h.claimWatchers[claim.KindSent].addTask(claim.Task{Account: replacement.GetNumber()})
 	return replacement.GetNumber(), true, nil
 }

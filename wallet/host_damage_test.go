@@ -57,6 +57,22 @@ func TestRecoveredWalletRepeatsItsKeyedSend(t *testing.T) {
 	requireError(t, host.WriteBackup(t.Context(), io.Discard, wallet.BackupOptions{}), nil)
 }
 
+func TestHostNoticesAClaimInTheReplacementOfADamagedWallet(t *testing.T) {
+	directory := createDirectory()
+	host := createFundedHost(t, directory, 1, "alice", "bob")
+	payment := sendCoins(t, must(host.Wallet("bob")), 1).Payment
+	requireError(t, host.Close(), nil)
+	damageSecondWallet(t, directory)
+
+	host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+	t.Cleanup(func() { _ = host.Close() })
+	startRun(t, host.RunClaimChecks)
+	bob := must(host.RecoverWallet(t.Context(), "bob"))
+	requireEqual(t, "sent coins", bob.Balance().Sent, 1)
+	receivePayment(t, must(host.Wallet("alice")), payment)
+	waitUntil(t, "the claim is noticed", func() bool { return bob.Balance().Sent == 0 })
+}
+
 func TestBackupOfADamagedWalletKeepsItsKeys(t *testing.T) {
 	w, request := createTestWallet(t, 5), wallet.SendRequest{Count: 2, IdempotencyKey: "order"}
 	first := must(w.Send(t.Context(), request))
