@@ -52,6 +52,18 @@ Each has a safeguard marker, and a test that fails without it.
 
 A coin whose tag differs from the issuers' voids every box of its part. It can do so three times, and then gets parts of its own.
 
+## Damaged accounts
+
+An independent tester, a model, found that a sweep skipped every account that was marked as damaged, and then stored the recovery as handled.
+An account with only a damaged history is in service again after a restart, so its coins stayed fractured until an audit, with `suspect` at 0.
+
+| Option | Verdict |
+|---|---|
+| Store no repair state while an account is damaged | Reasoned only. A wallet without a name stays damaged for good, so every start would repeat all sweeps. |
+| Select every readable coin, and make salvaged coins unconfirmed on all servers | Chosen. A sweep writes nothing to an account, and a replacement's check need not reach the target. |
+
+A ledger that is unreadable during a sweep, and readable after a restart, still waits for the audit.
+
 ## Measurements
 
 `hosted-tenth` with a 28 s load, on 14 cores of a 32-core AMD EPYC machine whose other cores were overloaded. No payment failed.

@@ -3,6 +3,7 @@ package walletstore
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -228,6 +229,56 @@ func TestStartAndSelectionReadNoLedger(t *testing.T) {
 	actual = collectSelection(t, database.SelectCoins(0, isOpenAccount), nil)
 	if damaged := database.Catalog.ListDamagedNames(); len(actual) > 0 || len(damaged) != 1 {
 		t.Errorf("the ledgers give %d coins and the damaged wallets %v, expected the damage", len(actual), damaged)
+	}
+}
+
+// openHostWithDamagedHistory returns a host of one wallet with 9 coins, in whose history a read has met damage.
+func openHostWithDamagedHistory(t *testing.T) (*Database, *Store) {
+	level := slog.SetLogLoggerLevel(slog.LevelError + 1)
+	t.Cleanup(func() { slog.SetLogLoggerLevel(level) })
+	config, stores := createMemoryHost(t, 1)
+	saveStampedCoins(t, stores, 1, 10)
+	for range 200 {
+		stores[0].AddOperation(Operation{Kind: KindRepair}, nil)
+	}
+	requireSuccess(t, stores[0].Sync())
+	middleID := listOperations(t, stores[0])[100].ID
+	var row []byte
+	requireSuccess(t, stores[0].view(func(rows transaction) error {
+		row = rows.rows.Get(buildRowKey(0, tableOperation, middleID))
+		return nil
+	}))
+	zeroDatabaseKey(t, config, stores[0].database, row)
+	database, stores := openStores(t, config)
+	requireSuccess(t, stores[0].DamageErr())
+	if _, err := stores[0].FindOperation(middleID); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error %v, expected ErrCorrupt", err)
+	}
+	return database, stores[0]
+}
+
+// Such a wallet is in service again after the next start, when the host has handled the recovery.
+func TestSelectionHasTheCoinsOfAWalletWithADamagedHistory(t *testing.T) {
+	database, _ := openHostWithDamagedHistory(t)
+	for minStamp, expectedStage := range []selectionStage{stageLedgers, stageIndex} {
+		selection := database.SelectCoins(replica.Stamp(minStamp), isOpenAccount)
+		if coins := collectSelection(t, selection, nil); len(coins) != 9 || selection.stage != expectedStage {
+			t.Errorf("%d coins in stage %d, expected 9 in stage %d", len(coins), selection.stage, expectedStage)
+		}
+	}
+}
+
+// The host's sweeps may have missed these coins, and the server that lacks them need not answer the restore's check.
+func TestNoServerIsConfirmedForTheSalvagedCoinsOfAHostedWallet(t *testing.T) {
+	database, damaged := openHostWithDamagedHistory(t)
+	restored, _ := restoreBackup(t, database.Export(t.Context(), true))
+	_, err := damaged.Replace()
+	requireSuccess(t, err)
+	for name, host := range map[string]*Database{"replacement": database, "backup": restored} {
+		coins := collectSelection(t, host.SelectUnconfirmedCoins(isOpenAccount), nil)
+		if len(coins) != 9 || coins[0].UnconfirmedServers.Len() != coin.MaxServers {
+			t.Errorf("the unconfirmed coins of the %s are %v, expected 9 on every server", name, coins)
+		}
 	}
 }
 

@@ -59,7 +59,8 @@ func (d *Database) SelectUnconfirmedCoins(isIncluded func(*Account) bool) *Selec
 	return &Selection{database: d, isIncluded: isIncluded, isUnconfirmedOnly: true}
 }
 
-// Next returns about limit further coins, or none at the end. It skips a damaged wallet.
+// Next returns about limit further coins, or none at the end. It includes the readable coins of a damaged wallet,
+// since one with an intact ledger is in service again after the next start.
 // After an error s must not be used again.
 func (s *Selection) Next(limit int) (coins []ledger.HeldCoin, err error) {
 	for len(coins) < limit && err == nil {
@@ -97,7 +98,7 @@ func (s *Selection) startLedgers() {
 	s.stage = stageLedgers
 	s.accounts = s.database.Catalog.SelectAccounts(func(a *Account) bool {
 		hasCandidates := a.countHeldCoins() > 0 && a.newestStamp >= s.minStamp
-		return hasCandidates && (a.Suspect > 0 || !s.isUnconfirmedOnly) && !a.IsDamaged && s.isIncluded(a)
+		return hasCandidates && (a.Suspect > 0 || !s.isUnconfirmedOnly) && s.isIncluded(a)
 	})
 }
 
@@ -155,7 +156,7 @@ func (s *Selection) deleteExcluded(coins []ledger.HeldCoin) []ledger.HeldCoin {
 	defer catalog.mutex.RUnlock()
 	return slices.DeleteFunc(coins, func(held ledger.HeldCoin) bool {
 		account := &catalog.accounts[held.Account]
-		return account.isReplaced || account.IsDamaged || !s.isIncluded(account)
+		return account.isReplaced || account.Name == "" || !s.isIncluded(account)
 	})
 }
 
@@ -168,7 +169,7 @@ func (s *Selection) readLedger(coins []ledger.HeldCoin) ([]ledger.HeldCoin, erro
 		return coins, err
 	}
 	entries, err := store.ReadEntries()
-	if store.DamageErr() != nil {
+	if errors.Is(err, ErrCorrupt) {
 		return coins, nil
 	} else if err != nil {
 		return coins, err

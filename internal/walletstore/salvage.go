@@ -136,8 +136,21 @@ func (s *Store) salvage() (*content, error) {
 	if salvaged.entries = replayed.GetEntries(); isLedgerDamaged || isHistoryDamaged {
 		salvaged.endTransfersWithoutIntents()
 		salvaged.addRemainder(replayed.GetBalance())
+		if s.database.IsHost {
+			salvaged.unconfirmCoins()
+		}
 	}
 	return &salvaged, nil
+}
+
+// unconfirmCoins makes every server unconfirmed for the held coins of c. The
+// repairs of a host may have missed them, and no later one repeats those recoveries.
+func (c *content) unconfirmCoins() {
+	for index := range c.entries {
+		if c.entries[index].Kind == client.EntrySaved {
+			c.entries[index].UnconfirmedServers = quorum.Size(coin.MaxServers).All()
+		}
+	}
 }
 
 func (d *decoder) readLedgerRow() (entries []client.Entry) {
