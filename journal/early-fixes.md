@@ -62,6 +62,7 @@ The number is established, so wallets hear of every later one. The clock starts 
 |---|---|---|
 | A crash, or a second restore of the same or an older disk, or of a copy from mid-recovery | At most this disk's stamp, below t | The wallet repairs again. |
 | The restore of a newer disk, whose stamp may exceed t | That disk is abandoned, since it lacks this vouched ID, and takes this incarnation's horizon. | The same. |
+| A failback to a first machine whose process was paused or has its witness | It serves until a peer shows it this ID, and then recovers with horizon 0. | The same. |
 | The load finds a damaged segment | 0. No commit succeeds from then on, so no reply shows that segment and the server does not serve. | The same. |
 | A discarded disk's catch-up loses an older AN | 0 | The same. |
 | The server serves, and a later snapshot is restored | Possibly above t | That snapshot's stamp follows the install in the log, so it has the AN. |
@@ -75,5 +76,5 @@ An early fix can raise a generation. The [rollback alert](k4-double-spend-withou
 
 The simulator now also starts servers whose segments load in the background, corrupts a segment, and restarts the node when the load finds that.
 It requires that an early fix hits only a compared coin, and that its reply names a synced, established incarnation. Its checks of horizons, tickets and dropped ANs apply unchanged.
-The traces are in `traces_early_fix.go`: a held comparison, expired tickets, a transfer or a new epoch while a fix waits, a crash, a second restore, a snapshot from mid-recovery, damage, a lying source and the alert.
+The traces are in `traces_early_fix.go`: a held comparison, expired tickets, a transfer or a new epoch while a fix waits, a crash, a second restore, a snapshot from mid-recovery, a failback, a discarded disk, damage, a lying source and the alert.
 Of the first 2,000 seeds, 69 installed a fix early, 10 then crashed before they served, and 25 found damage in mid-recovery.

@@ -44,6 +44,10 @@ func (a *wallet) checkHolding(holding client.Holding, getHandled func(coin.Serve
 			getHandled(m.index) < m.process.view.lineage.Number {
 			continue
 		}
+		// The other machine may have confirmed a fix without ever serving. This one recovers once it hears of that ID.
+		if lineage := &m.process.view.lineage; lineage.Current == m.resumedID && getHandled(m.index) > lineage.Number {
+			continue
+		}
 		if state := &m.process.view.states[getCoinIndex(holding.Coin)]; !owner.isStoredOrSpent(m.index, state) {
 			w.fail(ErrSafety, "%v has handled incarnation %d of S%d and relies on it for %v, but its state is %s",
 				a.index, getHandled(m.index), m.index, holding.Version, w.checker.describeState(holding.Coin, state))

@@ -14,6 +14,16 @@ func newEarlyFixTrace(name string, faults []Step, steps ...Step) Schedule {
 		[]Step{slowLoad(s4, segmentLoadTime), restore(s4, 1)}, faults, []Step{start(s4)}, steps)...)
 }
 
+// newFailbackTrace returns a trace in which the second machine of S4 confirms A's fix, and never serves.
+// The first machine, which lacks the payment, then returns with steps.
+func newFailbackTrace(name string, steps ...Step) Schedule {
+	return newWalletTrace(name, slices.Concat([]Step{
+		takeSnapshot(s4, 1), {Action: actionFailOver, Servers: s4, Count: 1},
+		pay(walletP, walletA), awaitOutcome(walletA, "saved"), slowLoad(s4, segmentLoadTime), start(s4),
+		awaitStates("A2 A2 A2 A2 (A2)"), wait(recoveryTime), failBack(s4),
+	}, steps, []Step{start(s4), awaitStates("A2 A2 A2 A2 A2")})...)
+}
+
 func buildEarlyFixTraces() []Schedule {
 	const healed, fixedEarly, uncompared = "A2 A2 A2 A2 A2", "A2 A2 A2 A2 (A2)", "A2 A2 A2 A2 (P1)"
 	const fractured = "A2 A2 A2 A2 A2?"
@@ -53,6 +63,15 @@ func buildEarlyFixTraces() []Schedule {
 		newEarlyFixTrace("snapshot_of_recovery_hides_early_fix", nil,
 			wait(recoveryTime), takeSnapshot(s4, 2), awaitStates(fixedEarly), awaitStates(healed), wait(stampTime),
 			restore(s4, 2), start(s4), awaitStates(uncompared), awaitStates(healed)),
+
+		newFailbackTrace("resumed_process_hides_early_fix"),
+		newFailbackTrace("rebooted_first_machine_hides_early_fix", crash(crashPower, s4)),
+
+		// After the wipe, S4 discards the restored disk both times.
+		newPaidTrace("discarded_disk_hides_early_fix",
+			wipe(s4), start(s4), awaitStates(fractured), awaitStates(healed), wait(stampTime),
+			slowLoad(s4, segmentLoadTime), restore(s4, 1), start(s4), awaitStates(fixedEarly), wait(recoveryTime),
+			restore(s4, 1), start(s4), awaitStates(uncompared), awaitStates(healed)),
 
 		// The damage lies in the last segment, and takes the AN of a coin below the first horizon.
 		newEarlyFixTrace("damage_after_early_fix_keeps_horizon",
