@@ -146,12 +146,14 @@ func (d *diagnosis) finish(lacksQuorum bool) string {
 	case answerCount < size.Quorum():
 		return fmt.Sprintf("fewer than %d servers were reachable (%d of %d answered within %v)",
 			size.Quorum(), answerCount, fleet.ServerCount, time.Since(since).Round(time.Millisecond))
+	// A search needs no payment quorum, and may not have awaited a 14th answer.
+	case d.isPageUnanswered && serviceCount >= size.Quorum():
+		return fmt.Sprintf("fewer than %d servers were reachable at the end of the search (%d of %d had answered earlier)",
+			size.Quorum(), answerCount, fleet.ServerCount)
 	case answerCount < quorumSize:
 		return fmt.Sprintf("only %d of %d servers were reachable, and a transfer or repair needs %d", answerCount, fleet.ServerCount, quorumSize)
 	case serviceCount < quorumSize:
 		return fmt.Sprintf("%d of the %d servers that answered are still recovering", answerCount-serviceCount, answerCount)
-	case d.isPageUnanswered:
-		return fmt.Sprintf("fewer than %d servers were reachable at the end of the search (%d of %d had answered earlier)", size.Quorum(), answerCount, fleet.ServerCount)
 	case isTimeout:
 		return fmt.Sprintf("the timeout of %v ended while %d of %d servers were answering", timeout, answerCount, fleet.ServerCount)
 	default:

@@ -51,6 +51,14 @@ func TestErrorNamesAnOutageThatBeginsDuringASearch(t *testing.T) {
 	requireCause(t, createTestWallet(t, 0).FailSearchAfterAnswers(t.Context(), restore.ErrPageUnanswered), unreachableText)
 }
 
+// A search needs only 13 servers, so that many answers are not the cause.
+func TestErrorNamesAnOutageAfter13ServersHaveAnsweredASearch(t *testing.T) {
+	w := createTestWallet(t, 0)
+	defer startServers()
+	requireError(t, localFleet.Kill(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11), nil)
+	requireCause(t, w.FailSearchAfterAnswers(t.Context(), restore.ErrPageUnanswered), unreachableText)
+}
+
 func TestErrorNamesATimeoutWhileServersAnswer(t *testing.T) {
 	w := createTestWallet(t, 0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

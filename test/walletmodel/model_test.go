@@ -18,6 +18,8 @@ type request struct {
 	coins     []wallet.CoinID
 	// isForged means that text has wrong spend tokens.
 	isForged bool
+	// mayBeForgotten means that the coins may have moved on, and that the wallet's open gap may hide this key.
+	mayBeForgotten bool
 
 	// id and outcomes hold what the wallet has answered, without the pending outcomes.
 	id       wallet.OperationID
@@ -97,6 +99,8 @@ func (m *paymentModel) listAllowedOutcomes(r *request, id wallet.CoinID) []walle
 		return []wallet.Outcome{wallet.OutcomeInvalid, wallet.OutcomeAlreadyReceived}
 	case r.isForged:
 		return []wallet.Outcome{wallet.OutcomeInvalid, wallet.OutcomeTaken}
+	case !isOwner && r.mayBeForgotten:
+		return []wallet.Outcome{wallet.OutcomeTaken, wallet.OutcomeUncertain}
 	case !isOwner:
 		return []wallet.Outcome{wallet.OutcomeTaken}
 	case winner == nil && !m.isRestored[r.walletIndex]:

@@ -31,6 +31,7 @@ type schedule struct {
 	directories [walletCount]string
 	drivers     [walletCount]driver
 	coinCounts  [walletCount]int
+	hasGap      [walletCount]bool
 	payments    []*paymentModel
 	keyCount    int
 	// maxFaultDelay follows the duration of an attempt, so that about half of the faults interrupt one.
@@ -188,6 +189,7 @@ func (s *schedule) restoreWallet(m *paymentModel, walletIndex int, backup []byte
 	}
 	s.setDirectory(walletIndex, directory)
 	m.restoreWallet(walletIndex)
+	s.hasGap[walletIndex] = true
 	s.restoreCount++
 }
 
@@ -264,6 +266,7 @@ func (s *schedule) checkHistory(m *paymentModel, walletIndex int, w *wallet.Wall
 func (s *schedule) repeatOldPayment(m *paymentModel) {
 	s.attemptRequest(m, m.requests[s.random.IntN(len(m.requests))], fault{})
 	r := s.addRequest(m, request{walletIndex: s.random.IntN(walletCount), coins: m.coins, text: m.text})
+	r.mayBeForgotten = s.hasGap[r.walletIndex] && m != s.payments[len(s.payments)-1]
 	s.attemptRequest(m, r, fault{})
 	s.requireSuccess(r, m.checkFinalAnswer(r))
 }
