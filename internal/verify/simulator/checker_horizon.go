@@ -45,7 +45,7 @@ func (a *wallet) checkHolding(holding client.Holding, getHandled func(coin.Serve
 			continue
 		}
 		// The other machine may have confirmed a fix without ever serving. This one recovers once it hears of that ID.
-		if lineage := &m.process.view.lineage; lineage.Current == m.resumedID && getHandled(m.index) > lineage.Number {
+		if m.isResumedWithoutOwnID(m.process.view) {
 			continue
 		}
 		if state := &m.process.view.states[getCoinIndex(holding.Coin)]; !owner.isStoredOrSpent(m.index, state) {

@@ -73,6 +73,17 @@ func (m *machine) isStale(view *serverView) bool {
 	return m.isResumedIDStale && view.lineage.Current == m.resumedID
 }
 
+// isResumedWithoutOwnID reports whether view is of a resumed process that lacks an own ID which a peer has stored.
+func (m *machine) isResumedWithoutOwnID(view *serverView) bool {
+	isUnknownOwnID := func(incarnation replica.Incarnation) bool {
+		_, isKnown := view.lineage.Set.GetTrust(incarnation)
+		return incarnation.Server == m.index && !isKnown
+	}
+	return view.lineage.Current == m.resumedID && slices.ContainsFunc(m.world.machines, func(peer *machine) bool {
+		return slices.ContainsFunc(peer.history.lineage.Set, isUnknownOwnID)
+	})
+}
+
 // observeStaleView requires that a stale process serves only in an epoch from before its replacement.
 // Its attestations count there, and its server stays among those that have lost state.
 func (c *checker) observeStaleView(m *machine, view *serverView) {
