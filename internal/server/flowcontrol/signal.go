@@ -34,7 +34,6 @@ type Load struct {
 	// Ratio is the queueing that payments see over its limit, and OwnRatio that of this server's links alone.
 	Ratio, OwnRatio float64
 	// RoundTrip and Queueing are the medians of this server's links, in the payment class.
-	// Queueing is that on the way to its wallets if that is higher.
 	RoundTrip, Queueing time.Duration
 	// WalletDelay is the time within which nearly all wallets answer, or 0 if that is unknown.
 	WalletDelay time.Duration
@@ -71,9 +70,10 @@ func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, no
 	load := Load{WalletDelay: wallets.slow, RoundTrip: findQuartile(2, roundTrips[:peerCount]), Queueing: findQuartile(2, linkQueueings[:peerCount])}
 	limit := baseQueueing + quietFactor*s.quietQueueing + load.RoundTrip/roundTripShare
 	load.OwnRatio = float64(load.Queueing) / float64(maxOwnQueueing+load.RoundTrip/roundTripShare)
-	// Payments do not wait behind the bulk class, whose queue thus has only the limit of a single server.
+	// Payments wait neither behind the bulk class nor behind the fixes of other wallets,
+	// so those queues have only the limit of a single server.
 	ownQueueing := max(load.Queueing, wallets.queueing)
-	load.Queueing = max(findQuartile(2, paymentQueueings[:peerCount]), wallets.queueing)
+	load.Queueing = findQuartile(2, paymentQueueings[:peerCount])
 	// This server counts too. Otherwise each of seven loaded servers would see only six, and they alone would not slow down.
 	fleetQueueing := findQuartile(3, append(serverQueueings[:peerCount], load.Queueing))
 	load.Ratio = max(float64(fleetQueueing)/float64(limit), float64(ownQueueing)/float64(limit+maxOwnQueueing))
