@@ -38,6 +38,7 @@ type ClientOptions struct {
 	IsBatched bool
 	// KeepsPorts never replaces a silent UDP socket. It suits wallets that are behind no NAT, and
 	// that stand for separate devices, so that the silence of one must not move the others.
+	// Their unanswered keepalives do not start the fallback to TCP either.
 	KeepsPorts bool
 	// IsStreamOnly sends every packet over TCP and opens no UDP socket.
 	IsStreamOnly bool
@@ -109,6 +110,7 @@ func NewClientWithSources(
 	for index, address := range addresses {
 		server := &c.servers[index]
 		server.index, server.host, server.path.evidence = coin.ServerIndex(index), c.resolver.newHostAddress(address), &c.evidence
+		server.path.isShared = options.KeepsPorts
 		if literals := server.host.listAddresses(); len(literals) == 0 || !literals[0].Addr().Is4() {
 			c.network = "udp"
 		}

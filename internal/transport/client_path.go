@@ -14,6 +14,8 @@ const (
 	// Once UDP has worked, TCP is tried after fallbackDatagramCount unanswered datagrams and fallbackSilence.
 	fallbackDatagramCount = 3
 	fallbackSilence       = time.Second
+	// sharedFallbackDatagramCount replaces fallbackDatagramCount on a path of many wallets, whose keepalives get no reply.
+	sharedFallbackDatagramCount = 256
 	// After keepaliveGap without a datagram, an earlier silence is no evidence: it may follow a keepalive.
 	keepaliveGap = 20 * time.Second
 	// refreshSilence is how long a server must have been silent before its name is looked up again.
@@ -47,6 +49,7 @@ type route struct {
 // and moves back at the first datagram from the server.
 type pathSelector struct {
 	evidence *datagramEvidence
+	isShared bool
 	// silentSince is the monotonicTime of the first datagram since the server's last one, or 0.
 	silentSince atomic.Int64
 
@@ -85,7 +88,9 @@ func (p *pathSelector) selectRoute() route {
 	case datagramsUntested:
 		return route{useDatagram: true, useStream: silence >= retransmissionAge && p.startTrial(now)}
 	case datagramsWork:
-		return route{useDatagram: true, useStream: p.unansweredCount > fallbackDatagramCount && silence >= fallbackSilence && p.startTrial(now)}
+		isSilent := p.unansweredCount > fallbackDatagramCount && silence >= fallbackSilence &&
+			(!p.isShared || p.unansweredCount > sharedFallbackDatagramCount)
+		return route{useDatagram: true, useStream: isSilent && p.startTrial(now)}
 	default:
 		return route{useDatagram: true, useStream: p.startTrial(now)}
 	}

@@ -47,5 +47,11 @@ func TestPathSelectorFallsBackPerServer(t *testing.T) {
 
 		first.recordDatagramReply()
 		requireRoute("after a pong", first, 0, datagram)
+
+		shared := &pathSelector{evidence: evidence, isShared: true}
+		for range sharedFallbackDatagramCount {
+			requireRoute("keepalives of many wallets", shared, time.Second, datagram)
+		}
+		requireRoute("a silent server of many wallets", shared, 0, both)
 	})
 }

@@ -184,7 +184,8 @@ func (g *Gateway) HandleFixReplies(
 			out.addResult(r)
 			//safeguard:drop refused-push-gets-a-notice
 			g.requeueStanding(r, false, now)
-		case g.isPaced:
+		// A wallet would close a connection on which its fix gets no reply.
+		case g.isPaced && r.subscription.path.Endpoint.Stream == 0:
 			g.counts.DeferredResults++
 		default:
 			out.addResult(r)

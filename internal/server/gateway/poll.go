@@ -37,7 +37,8 @@ func (g *Gateway) HandlePoll(poll *wire.Poll, origin *route.Origin, view *View, 
 		renewed = g.subscribe(notice, poll, origin, now)
 	}
 	isRepeated := notice.IsSubscribed && renewed == nil
-	if poll.IsKeepalive && (isRepeated || !g.hasNews(notice, poll)) {
+	// A wallet closes a silent connection, and with it the path of its subscription.
+	if poll.IsKeepalive && origin.Route.Endpoint.Stream == 0 && (isRepeated || !g.hasNews(notice, poll)) {
 		return nil
 	}
 	//safeguard:false poll-answer-counts-toward-amplification
@@ -118,10 +119,11 @@ func (g *Gateway) renewSubscription(s *subscription, poll *wire.Poll, origin *ro
 		s.leaveQueues()
 	}
 	s.path.Renew(origin.Route.Endpoint, origin.Route.Client, origin.Size)
-	// A poll may be overtaken by a ballot, and must not undo what that has covered.
+	// A poll may be overtaken by a ballot, and must not undo what that has covered, even in an earlier run's subscription.
 	stamps := poll.Stamps
-	if s.subscriber == poll.Subscriber {
-		stamps.Vote = max(stamps.Vote, s.stamps.Vote)
+	stamps.Vote = max(stamps.Vote, s.stamps.Vote)
+	if s.twin != nil {
+		stamps.Vote = max(stamps.Vote, s.twin.stamps.Vote)
 	}
 	s.subscriber, s.sequence, s.polledAt = poll.Subscriber, poll.Sequence, now
 	if !poll.IsKeepalive || s.needsPoll {

@@ -179,6 +179,27 @@ func TestKeepaliveIsAnsweredOnlyWithNews(t *testing.T) {
 	}
 }
 
+func TestKeepaliveOnAConnectionIsAnswered(t *testing.T) {
+	s := newTestServer(t)
+	w := s.subscribeWallets(1)[0]
+	w.poll.IsKeepalive = true
+	w.poll.Sequence++
+	if answer := s.HandlePoll(&w.poll, &w.origin, new(s.view), s.now); answer == nil || answer.NeedsPoll {
+		t.Errorf("the answer is %+v, expected one that asks for no poll", answer)
+	}
+}
+
+func TestNewRunKeepsTheStampOfABallot(t *testing.T) {
+	s := newTestServer(t)
+	w := s.subscribeWallets(1)[0]
+	stamp := s.CoverBallot(w.origin.KeyCoin, nil, 0, s.now)
+	w.poll.Subscriber, w.origin.Route.Client = 2, s.addWallet().origin.Route.Client
+	s.sendPoll(w)
+	s.recoverTarget(stamp)
+	s.runFor(time.Second)
+	s.requireNoticeCount("the run whose poll the ballot overtook", s.wallets[1], 1)
+}
+
 func TestSubscriptionOutlastsAPartitionOfItsRelay(t *testing.T) {
 	s := newTestServer(t)
 	w := s.subscribeWallets(1)[0]
