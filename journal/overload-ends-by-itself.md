@@ -51,8 +51,18 @@ Each is one run. Others changed the repairs and the links between the rows, so o
 | A wallet's first payment knows only the servers that it polls. | Replies name the fleet's round trip. A table for each server would not help that payment, and a `Client` has no spare bytes. |
 | The links' minimum round trip took a minute to follow a route change, which counted as a queue until then. | `flow.Baseline` rises once the lowest samples of four intervals agree. A queue's do not. |
 
+## The tail of `six-at-peak`
+
+On 32 cores it settled in 16 to 37 s, although 99% of the coins had healed in 8 to 13. **Wrong guess: that the last coins waited for a poll, or for the slow disks.**
+Two runs with a traced benchmark showed new fractures instead. In one, no fracture of the restore lasted over 10 s, and the report said 36.6.
+In the other, the last ones began 21 to 29 s after the restore and healed within 2 s: servers that had not been restored had shown a vote with the AN, and then the record without it.
+A new round does that, and the benchmark took every lost AN for the work of a fault. It now counts these among the other fractures. That changes the measurement, and not the product.
+
+A third run had a real tail: the restored servers took 12 to 16 s for the coins of 11 wallets.
+
 ## What remains
 
+- In one run of `six-at-peak` the machine's host withheld 1,684 core-seconds. It then took 98 s to settle, 61 of them after the load, and some payments waited throughout: admission keeps no order of arrival.
 - After a reboot of 12 servers, each payment that had votes needs a new round, and often a repair. On distant servers the fleet then saves a fifth of its capacity until those are done, since repairs and queries do not yield enough.
 - A gate keeps admitting 60% of the recently served rate, so that large payments, which need no admission, cannot starve small ones. With sockets of 250 datagrams that keeps dropping ballots: up to 2.8 a payment.
 - On two cores `races` had not settled after 170 s, but advanced. The servers spent most of their time on the system calls of 600 links, not on retries.

@@ -216,9 +216,10 @@ func (t *Tracker) markFailing(e reply, state *coinState) {
 	case state.missing&server != 0:
 		state.isPresumed = false
 	case e.isCurrent && e.SentAt.Duration() > max(state.missingSince, state.acknowledgedAt):
-		// The server had the AN and lost it, which only a fault explains.
+		// The server had the AN and lost it. Without a fault, only a new round does that: it drops a transfer's vote.
+		isTransferred := state.generation > 1 && state.missingSince != 0
 		state.missing |= server
-		t.openFracture(state, true, false)
+		t.openFracture(state, !isTransferred || t.isOutageSince(server, state.missingSince-t.config.DeliveryTimeout), false)
 	}
 }
 

@@ -160,6 +160,21 @@ func TestReplyRevealsAnUnscheduledLossOfData(t *testing.T) {
 	f.expectCauses(NotHealed)
 }
 
+func TestLostVoteIsByAFaultOnlyAfterAnOutageOfItsServer(t *testing.T) {
+	for outageServer, expected := range map[int][]Cause{0: nil, target: {HealedByFix}} {
+		f := newFixture(t, 3)
+		f.transfer(25)
+		f.BeginOutage(1 << outageServer)
+		f.EndOutage(1 << outageServer)
+		f.showResult("ticket", secondVersion, "no_number")
+		f.expectFractured(1, 0)
+		f.showResult("fix", secondVersion, "pass")
+		if otherCount := len(f.expectCauses(expected...).OtherDurations); otherCount != 1-len(expected) {
+			t.Errorf("after an outage of server %d, %d fractures have no fault", outageServer, otherCount)
+		}
+	}
+}
+
 func TestIssuerNeitherFracturesAnUnconfirmedCoinNorHealsOne(t *testing.T) {
 	f := newFixture(t, 3)
 	f.transfer(25)

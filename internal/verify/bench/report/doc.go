@@ -19,8 +19,9 @@
 //     them pass, they read more at once. With hosts these reads are the only source, and a fractured coin that passes
 //     without a new owner counts as fixed. They lag most in the first third of a heal, which lengthens ramp_seconds.
 //   - other_fractures, other_fracture_seconds, other_fracture_p99_seconds: Saves that a server had not acknowledged
-//     after 1 s plus the network's delay, or that needed a fix, with no outage to explain it. The times are the
-//     longest and the p99 from the save until the coin passes. They are in the plot and not in the heal times.
+//     after 1 s plus the network's delay, that needed a fix, or whose vote a new round dropped, with no outage to
+//     explain it. The times are the longest and the p99 from the save until the coin passes.
+//     They are in the plot and not in the heal times.
 //   - heal_seconds, heal_p99_seconds: From the last restored or wiped server's process start until all, or 99%, of the
 //     online wallets' fractured coins pass on all 25.
 //   - online_fractured_coins: The coins that those two cover: their owners did not wake after that process start.
