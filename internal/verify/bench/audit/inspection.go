@@ -26,8 +26,10 @@ const (
 	// After a request that shows one healed coin for each maxCoinsPerHealing that it could hold, two more follow at once.
 	// The inspection so keeps up with any rate of repair, and reads about that many coins for each.
 	maxCoinsPerHealing = 4
-	// maxOpenInspections bounds the requests of one shard to one server.
+	// maxOpenInspections bounds the unanswered requests of one shard to one server that are younger than maxSlotTime.
+	// Older ones may be lost with a connection to a loading server, and would hide its heal until their timeout.
 	maxOpenInspections = 16
+	maxSlotTime        = 400 * time.Millisecond
 	inspectionTimeout  = 5 * time.Second
 )
 
@@ -59,21 +61,35 @@ type inspector struct {
 	slots  *semaphore.Weighted
 }
 
+// acquireSlot returns nil if no slot is free. The slot ends with the first call of release, or after maxSlotTime.
+func (i inspector) acquireSlot() (release func()) {
+	if !i.slots.TryAcquire(1) {
+		return nil
+	}
+	timer := time.AfterFunc(maxSlotTime, func() { i.slots.Release(1) })
+	return func() {
+		if timer.Stop() {
+			i.slots.Release(1)
+		}
+	}
+}
+
 // startRequest asks about up to maxCount coins in the background, unless maxOpenInspections requests are open.
 // It reports whether the request is full.
 func (i inspector) startRequest(ctx context.Context, maxCount int) bool {
-	if !i.slots.TryAcquire(1) {
+	releaseSlot := i.acquireSlot()
+	if releaseSlot == nil {
 		return false
 	}
 	tracker := i.recorder.Tracker
 	ids := tracker.ListNextCoins(i.server, maxCount)
 	if len(ids) == 0 {
-		i.slots.Release(1)
+		releaseSlot()
 		return false
 	}
 	go func() {
 		reply := i.inspectCoins(ctx, i.server, ids, inspectionTimeout)
-		i.slots.Release(1)
+		releaseSlot()
 		if reply != nil && tracker.CountPassing(i.server, ids)*maxCoinsPerHealing >= maxCount {
 			i.startRequest(ctx, wire.MaxRequestCoins)
 			i.startRequest(ctx, wire.MaxRequestCoins)
