@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -20,6 +21,7 @@ import (
 const (
 	// requestTimeout is far above a host's default timeout, so that it ends only a request that the host has lost.
 	requestTimeout = 5 * time.Minute
+	sendRoute      = "send"
 	// MaxPageSize is the highest limit of ListCoins.
 	MaxPageSize = 10000
 	// CodeNoResponse is the Error.Code of a request without a complete response.
@@ -41,7 +43,8 @@ type Client struct {
 	workload      *workload.Workload
 	urls          []string
 	authorization string
-	httpClient    http.Client
+	// Payers and payees are different programs, so a receive never waits for the connection of a send.
+	sendClient, otherClient *http.Client
 }
 
 // CoinOutcome is the result of a receive for one coin.
@@ -77,16 +80,20 @@ func (e *Error) IsTemporary() bool {
 	return e.Code == CodeNoResponse || e.Status >= http.StatusInternalServerError || e.Code == "transfer_pending"
 }
 
-// NewClient returns a Client that has at most connectionLimit connections to each host. Further requests wait.
+// NewClient returns a Client that has at most connectionLimit connections to each host, rounded up to an even
+// number. Half are for sends. Further requests wait.
 func NewClient(plan *control.Plan, connectionLimit int) (*Client, error) {
 	certificate, err := deriveCertificate(&plan.Workload)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificate)
 	c := &Client{workload: &plan.Workload, authorization: "Bearer " + deriveToken(&plan.Workload)}
-	c.httpClient = http.Client{Timeout: requestTimeout, Transport: &http.Transport{
-		MaxConnsPerHost: connectionLimit, MaxIdleConnsPerHost: connectionLimit, IdleConnTimeout: 10 * time.Second,
+	poolSize := (connectionLimit + 1) / 2
+	transport := &http.Transport{
+		MaxConnsPerHost: poolSize, MaxIdleConnsPerHost: poolSize, IdleConnTimeout: 10 * time.Second,
 		TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: serverName},
-	}}
+	}
+	c.sendClient = &http.Client{Timeout: requestTimeout, Transport: transport}
+	c.otherClient = &http.Client{Timeout: requestTimeout, Transport: transport.Clone()}
 	scheme := "http://"
 	if plan.HostsUseTLS {
 		scheme = "https://"
@@ -104,7 +111,7 @@ func (c *Client) buildURL(wallet int, route string) string {
 // Send returns the text of the payment of ids from wallet.
 func (c *Client) Send(ctx context.Context, wallet int, key string, ids []coin.ID) (string, *Error) {
 	var response struct{ Payment string }
-	err := c.call(ctx, http.MethodPost, c.buildURL(wallet, "send"), key, map[string]any{"coins": ids}, &response)
+	err := c.call(ctx, http.MethodPost, c.buildURL(wallet, sendRoute), key, map[string]any{"coins": ids}, &response)
 	return response.Payment, err
 }
 
@@ -168,7 +175,11 @@ func (c *Client) exchange(
 	if key != "" {
 		request.Header.Set("Idempotency-Key", key)
 	}
-	response, err := c.httpClient.Do(request)
+	httpClient := c.otherClient
+	if strings.HasSuffix(url, "/"+sendRoute) {
+		httpClient = c.sendClient
+	}
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return 0, nil, err
 	}
