@@ -128,6 +128,19 @@ func (h *Host) WalletForRepeat(id, key string) (*Wallet, error) {
 	return h.Wallet(id)
 }
 
+// IsKeyUnusedByIdleWallet reports whether the wallet id is not in memory, has no operation with the idempotency key,
+// and has no open gap that may hide one. It loads no wallet. After false, ask [Wallet.OperationByKey] and [Wallet.Gap].
+func (h *Host) IsKeyUnusedByIdleWallet(id, key string) bool {
+	h.mutex.RLock()
+	account, exists := h.database.Catalog.FindAccount(id)
+	h.mutex.RUnlock()
+	if !exists || !account.IsInService() || h.wallets.Find(account.Number) != nil {
+		return false
+	}
+	mayHaveGap := account.IsGapOpen || account.IsGapMissing || h.database.GetGap().IsOpen
+	return !mayHaveGap && h.database.IsKeyAbsent(account.Number, key)
+}
+
 // HostBalance is a result of [Host.Balance].
 type HostBalance struct {
 	// Balance is the sum over the wallets. RestoreUnfinished is set if any has it.

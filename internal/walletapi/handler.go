@@ -24,9 +24,10 @@ import (
 type service struct {
 	options Options
 	backend backend
-	// host and tokens are nil if backend is one wallet.
+	// host, tokens and sends are nil if backend is one wallet.
 	host   *wallet.Host
 	tokens *TokenStore
+	sends  *sendQueue
 	memory memoryBudget
 	// budgetWaiterCount counts the calls that wait for memory, and that their tenant's share admits.
 	budgetWaiterCount atomic.Int64

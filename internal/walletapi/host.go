@@ -27,6 +27,7 @@ func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, to
 	}
 	s := newService(options)
 	s.backend, s.host, s.tokens = host, host, tokens
+	s.sends = newSendQueue(sendSlotCount, sendSlotLease, maxSendQueueTime)
 	s.metrics.addGauge("hosted_wallets", "Wallets of the host.", nil, host.WalletCount)
 	s.metrics.addBalance(func() wallet.Balance { return host.Balance().Balance })
 	s.metrics.addGauge("damaged_wallets", "Hosted wallets that are refused because their stored data is damaged.", nil,
@@ -39,7 +40,12 @@ func listHostRoutes() []route {
 	routes := append(listDaemonRoutes(), listAdministrationRoutes()...)
 	routes = append(routes, route{http.MethodGet, descriptionPath, accessDaemon, nil, false, (*call).serveDescription})
 	for _, item := range listWalletRoutes() {
-		item.path, item.serve = walletPrefix+item.path, selectWallet(item.requiresKey, item.serve)
+		if item.path == sendPath {
+			item.serve = servePayment((*call).sendHostedCoins)
+		} else {
+			item.serve = selectWallet(item.requiresKey, item.serve)
+		}
+		item.path = walletPrefix + item.path
 		routes = append(routes, item)
 	}
 	return append(routes, listClosedAccountRoutes()...)
@@ -61,18 +67,23 @@ func listAdministrationRoutes() []route {
 
 // selectWallet returns serve for the wallet in the request's path. With hasKey, a closed account still answers a repeat.
 func selectWallet(hasKey bool, serve serveFunc) serveFunc {
-	return func(c *call) (err error) {
-		id := c.request.PathValue(walletParameter)
-		if hasKey {
-			c.wallet, err = c.host.WalletForRepeat(id, c.getKey())
-		} else {
-			c.wallet, err = c.host.Wallet(id)
-		}
-		if err != nil {
-			return convertMissingWallet(id, err)
+	return func(c *call) error {
+		if err := c.loadWallet(hasKey); err != nil {
+			return err
 		}
 		return serve(c)
 	}
+}
+
+// loadWallet sets c.wallet as selectWallet describes.
+func (c *call) loadWallet(hasKey bool) (err error) {
+	id := c.request.PathValue(walletParameter)
+	if hasKey {
+		c.wallet, err = c.host.WalletForRepeat(id, c.getKey())
+	} else {
+		c.wallet, err = c.host.Wallet(id)
+	}
+	return convertMissingWallet(id, err)
 }
 
 func convertMissingWallet(id string, err error) error {

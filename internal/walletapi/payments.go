@@ -24,23 +24,30 @@ func DescribePayment(sent wallet.SendResult) PaymentResult {
 }
 
 func (c *call) sendCoins() (wallet.SendResult, error) {
+	request, err := c.readSendRequest()
+	if err != nil {
+		return wallet.SendResult{}, err
+	}
+	return c.wallet.Send(c.request.Context(), request)
+}
+
+// readSendRequest also reserves the memory for the payment.
+func (c *call) readSendRequest() (wallet.SendRequest, error) {
 	var body struct {
 		Count int      `json:"count"`
 		Coins coinList `json:"coins"`
 	}
 	if err := c.readCoinRequest(&body); err != nil {
-		return wallet.SendResult{}, err
+		return wallet.SendRequest{}, err
 	}
 	restoreID, err := wallet.ParseRestoreID(strings.Join(c.request.Header.Values(restoreIDHeader), ","))
 	if err != nil {
-		return wallet.SendResult{}, fmt.Errorf("header %s: %w", restoreIDHeader, err)
+		return wallet.SendRequest{}, fmt.Errorf("header %s: %w", restoreIDHeader, err)
 	}
-	if err := c.reservePayment(max(body.Count, len(body.Coins))); err != nil {
-		return wallet.SendResult{}, err
-	}
-	return c.wallet.Send(c.request.Context(), wallet.SendRequest{
+	request := wallet.SendRequest{
 		Count: body.Count, Coins: body.Coins, IdempotencyKey: c.getKey(), RestoreID: restoreID,
-	})
+	}
+	return request, c.reservePayment(max(body.Count, len(body.Coins)))
 }
 
 func (c *call) getPayment() (wallet.SendResult, error) {

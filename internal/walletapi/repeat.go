@@ -45,11 +45,20 @@ func (c *call) serveChange(route route) error {
 		return err
 	}
 	// A request is stored before it stops running, so this order misses none.
-	if c.runningKeys.addCount(key, 0) == 1 && !c.mayBeStored() && !c.mayBeForgotten() {
+	if c.runningKeys.addCount(key, 0) == 1 && c.isKeyUnused() {
 		return err
 	}
 	return fmt.Errorf("%w: an earlier request with this idempotency key may have taken effect, but %s",
 		errResultUnavailable, strings.Replace(err.Error(), wallet.ErrBusy.Error()+": ", "", 1))
+}
+
+// isKeyUnused reports whether no operation holds c's idempotency key, and no gap may hide one.
+// An overloaded host refuses many requests, so it avoids loading their wallets.
+func (c *call) isKeyUnused() bool {
+	if c.host != nil && c.host.IsKeyUnusedByIdleWallet(c.request.PathValue(walletParameter), c.getKey()) {
+		return true
+	}
+	return !c.mayBeStored() && !c.mayBeForgotten()
 }
 
 // mayBeStored reports whether an operation holds c's idempotency key, or the history cannot tell.

@@ -10,6 +10,7 @@ const (
 	eventsPath      = "/v1/events"
 	healthPath      = "/healthz"
 	metricsPath     = "/metrics"
+	sendPath        = "/v1/send"
 )
 
 //go:embed openapi.yaml
@@ -36,7 +37,7 @@ func listWalletRoutes() []route {
 		{http.MethodGet, "/v1/history/{id}", accessWallet, nil, false, serveJSON((*call).getOperation)},
 		{http.MethodGet, "/v1/lookup", accessWallet, []string{keyParameter}, false, serveJSON((*call).findOperation)},
 		{http.MethodGet, "/v1/payments/{id}", accessWallet, nil, false, servePayment((*call).getPayment)},
-		{http.MethodPost, "/v1/send", accessWallet, nil, true, servePayment((*call).sendCoins)},
+		{http.MethodPost, sendPath, accessWallet, nil, true, servePayment((*call).sendCoins)},
 		{http.MethodPost, "/v1/preview", accessWallet, []string{requiredCountParameter, timeoutParameter}, false, serveJSON((*call).previewPayment)},
 		{http.MethodPost, "/v1/receive", accessWallet, []string{requiredCountParameter, timeoutParameter}, true, serveTransfer((*call).receivePayment)},
 		{http.MethodPost, "/v1/cancel", accessWallet, timeout, true, serveTransfer((*call).cancelPayment)},

@@ -114,6 +114,17 @@ func (s *Store) ListOperationsByKey(key string) ([]*Operation, error) {
 	return operations, err
 }
 
+// IsKeyAbsent reports whether the committed history of the wallet number certainly has no operation with the
+// idempotency key. It is false after any error, and if d has lost any key. It needs no Store.
+func (d *Database) IsKeyAbsent(number uint32, key string) bool {
+	var ids []uint64
+	err := d.file.view(func(t transaction) error {
+		ids = t.listIndexedIDs(walletNumber(number), buildKeyTerm(key))
+		return nil
+	})
+	return err == nil && len(ids) == 0 && len(*d.lostKeys.Load()) == 0
+}
+
 // ListOpenOperations returns, oldest first, the synced operations that have a coin with StatusOpen.
 func (s *Store) ListOpenOperations() ([]*Operation, error) { return s.findOperations(termOpen) }
 
