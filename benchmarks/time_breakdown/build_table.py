@@ -98,6 +98,8 @@ class Storm:
         self.target = self.relays.pop(target_index)
         self.wallets = [load_machine(sample_directory, f"wallets-{i}", start_time) for i in range(len(self.shards))]
         self.groups = {"Target": [self.target], "Relays": self.relays, "Wallets": self.wallets}
+        for index in range(len(report.get("hosts") or [])):
+            self.groups[f"Host {index}"] = [load_machine(sample_directory, f"host-{index}", start_time)]
         self.serving_time, self.heal_time = self.restore["serving_seconds"], self.restore["heal_seconds"]
         # The last coins of a machine come so late that its own 99% marks the end of its load.
         self.bulk_end = get_quantile((shard["healed_s"]["p99"] for shard in self.shards), 0.9)
@@ -116,7 +118,8 @@ class Storm:
             ("has healed 99.9%", "healed_s", "p999"),
             ("has healed all", "healed_s", "max"),
         ]:
-            phases[f"Wallet machine {name}"] = [shard[stage][quantile] for shard in self.shards]
+            if all(shard[stage] for shard in self.shards):  # The benchmark sees no ticket or fix of a host.
+                phases[f"Wallet machine {name}"] = [shard[stage][quantile] for shard in self.shards]
         rows: list[Row] = [[name, *(get_quantile(times, q) for q in (0.5, 0.9, 1))] for name, times in phases.items()]
         print_table("Phases, s", ["Phase", "50% of machines", "90%", "Last"], rows)
 
@@ -124,7 +127,8 @@ class Storm:
         rows = [["Payment before the fault", self.report["quiet_p50_ms"], self.report["quiet_p99_ms"]]]
         for name in ("payment", "ticket", "fix"):
             latency = self.breakdown[f"{name}_latency_s"]
-            rows.append([f"{name.capitalize()} during the heal", 1000 * latency["p50"], 1000 * latency["p99"]])
+            if latency:
+                rows.append([f"{name.capitalize()} during the heal", 1000 * latency["p50"], 1000 * latency["p99"]])
         print_table("Requests, ms", ["Request", "p50", "p99"], rows)
 
     def print_shares(self) -> None:
@@ -172,7 +176,8 @@ class Storm:
     def print_last_machines(self) -> None:
         wallet_rows = [
             [
-                machine.name, shard["healed_s"]["max"], shard["healed_s"]["p99"], shard["requested_s"]["max"],
+                machine.name, shard["healed_s"]["max"], shard["healed_s"]["p99"],
+                shard["requested_s"]["max"] if shard["requested_s"] else 0,
                 shard["healed_s"]["count"], 1000 * shard["max_lag_s"], *self.describe_load(machine),
             ]
             for machine, shard in zip(self.wallets, self.shards)
