@@ -92,3 +92,12 @@ The pacer thus fell to 700 repairs a second without removing the queue. A paced 
 - The pacer's rate grew by 2,500 a second in 1.1 s across continents. It now grows exponentially until the queueing first reaches half its limit.
 
 With all of these, `continents-tenth` healed in 4.67 s, and 99% in 3.71. The target served after 1.48 s. The wallet processes were saturated for 0.5 s, and the storm p99 was 567 ms against 223.
+
+## The tail of `phones-tenth`, on 32 cores
+
+Two or three online wallets healed at their next poll, 11 to 15 s after the restore. In their traces, a poll had two replies, and no notice followed.
+The likely sequence, from reading the code: the unanswered keepalives of a shared socket started the fallback to TCP, and the subscription moved there.
+The next unanswered keepalive closed that connection after 5 s. A wallet without UDP has the same fault. A relay now answers keepalives and pushed fixes on TCP, and a shared socket needs 256 unanswered datagrams to fall back.
+One run afterwards healed in 2.17 s. It was on an overloaded host, and two others timed out there. A declined notice on TCP still gets no reply.
+
+The wallets' queueing now has only the limit of a single server, since payments do not wait behind it. `storm-tenth` went from 3.56 s to 1.56 s, and its storm p99 from 53 to 45 ms, in one run each.
