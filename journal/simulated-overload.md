@@ -49,6 +49,7 @@ Seed 11 fails all three checks on the earlier code, and is a test now. So is a b
 | A backup dropped a held fix in silence. | 1034, 1159, without service times | Fixed (96be227). |
 | A push counted as the answer to a poll, so a lost answer was never repeated. | 2326, without service times | Fixed (d1d8fe7). |
 | A host waited 10 s for parts that it had sent to servers that were down. | 2201, 1335, 1369, without service times | Fixed (7cd002d). |
+| A wallet that started while its primary was wiped did not subscribe after its repair there, and missed the next recovery. | 4099, without service times | It now polls once it has a key coin. |
 
 ## Still open
 

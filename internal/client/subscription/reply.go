@@ -150,6 +150,9 @@ func (s *Subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	// that a second poll does not subscribe either, because the server has no room,
 	// and one whose primary withholds notices.
 	_, hasKey := s.rpc.ChooseKeyCoin(sub.server)
+	if !notice.IsSubscribed && !hasKey {
+		primary.state |= pollKeyless
+	}
 	expectsNoNotice := !notice.IsSubscribed && (!hasKey || s.noticeTimeoutCount > 0) ||
 		s.noticeTimeoutCount >= maxNoticeTimeouts &&
 			(notice.QueueDelay < time.Second || s.noticeTimeoutCount >= 2*maxNoticeTimeouts)

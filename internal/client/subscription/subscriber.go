@@ -73,6 +73,8 @@ const (
 	pollAnswered
 	// pollAuditDue means that the answer's stamp makes the audit due, which the next answers must confirm.
 	pollAuditDue
+	// pollKeyless means that the answer gave no subscription, while the wallet had no key coin on the server.
+	pollKeyless
 )
 
 // subscription is the wallet's standing poll at one server.
@@ -188,6 +190,11 @@ func (s *Subscriber) getAwaited() quorum.Set { return s.scheduler.GetAwaitedTarg
 
 // isOutdated reports whether a server lacks something that decides the wallet's notices.
 func (s *Subscriber) isOutdated() bool {
+	if primary := &s.subscriptions[0]; primary.state&pollKeyless != 0 {
+		if _, hasKey := s.rpc.ChooseKeyCoin(primary.server); hasKey {
+			return true
+		}
+	}
 	coveredStamp := min(s.subscriptions[0].coveredStamp, s.subscriptions[1].coveredStamp)
 	return s.getAwaited()&^s.reportedPending != 0 || s.rpc.Engine.Ledger.GetNewestStamps().Vote > coveredStamp
 }

@@ -219,6 +219,12 @@ func TestHostSettlesSoonAfterItsRelaysReturn(t *testing.T) {
 	checkSettleTime(t, generateWorkload(2201))
 }
 
+// A wallet starts while its primary is wiped, and a further recovery follows its repair there.
+func TestWalletSubscribesOnceARepairGivesItAKeyCoin(t *testing.T) {
+	t.Parallel()
+	checkSettleTime(t, workload.Generate(4099))
+}
+
 // One coin without enough tickets once limited its owner's whole run to 16 coins a round trip.
 func TestContestedMerchantSettlesWithinTheTarget(t *testing.T) {
 	t.Parallel()
