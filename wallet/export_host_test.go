@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -26,6 +27,12 @@ func (h *Host) RunClaimChecks(ctx context.Context) error {
 	watchers.Wait()
 	return nil
 }
+
+// RunLocked calls run under the lock of w.
+func (w *Wallet) RunLocked(run func()) { w.client.RunLocked(func(client.Locked) { run() }) }
+
+// AwaitUnlocks is what a sweep calls before it selects its coins.
+func (h *Host) AwaitUnlocks() { (*hostAccounts)(h).AwaitUnlocks() }
 
 // CountSelectedCoins returns the number of coins that a horizon of minStamp selects in the open accounts.
 func (h *Host) CountSelectedCoins(minStamp uint32) (coinCount int, err error) {

@@ -53,6 +53,10 @@ func (h *hostAccounts) SelectCoins(minStamp replica.Stamp) group.Selection {
 	return h.database.SelectCoins(minStamp, isOpenAccount)
 }
 
+func (h *hostAccounts) SelectAccountCoins(firstAccount uint32) group.Selection {
+	return h.database.SelectAccountCoins(firstAccount, isOpenAccount)
+}
+
 func (h *hostAccounts) SelectUnconfirmed() group.Selection {
 	return h.database.SelectUnconfirmedCoins(isOpenAccount)
 }

@@ -25,6 +25,8 @@ type testAccounts struct {
 	state        []byte
 	// onPage runs once, after the last page of a sweep, and onVisit before the next visit. Each hook may be nil.
 	onPage, onVisit, onStore func()
+	// onUnlock runs once, as the rest of the critical section of an account whose lock AwaitUnlocks waits for.
+	onUnlock func()
 }
 
 // newHostFleet returns a fleet in which coinCount coins of accountCount accounts pass on every server.
@@ -50,6 +52,14 @@ func (h *testAccounts) start() {
 	h.network.handleEnvelope = h.group.HandleEnvelope
 	h.group.Start()
 	h.fleet.runFor(100 * time.Millisecond)
+}
+
+// restartWithDueAudit starts another process, from a state in which the audit is overdue.
+func (h *testAccounts) restartWithDueAudit() {
+	const auditStampOffset = 1
+	h.group.Close()
+	copy(h.state[auditStampOffset:], []byte{1, 0, 0, 0})
+	h.start()
 }
 
 // awaitSweep runs until the host has no open sweep.
@@ -115,6 +125,24 @@ func (h *testAccounts) SelectCoins(minStamp replica.Stamp) group.Selection {
 	return &testSelection{h.listSyncedCoins(isSelected), &h.onPage}
 }
 
+// accountPages is a group.Selection that keeps the coins of each account in one page.
+type accountPages [][]ledger.HeldCoin
+
+func (p *accountPages) Next(limit int) (page []ledger.HeldCoin, _ error) {
+	for len(page) < limit && len(*p) > 0 {
+		page, *p = append(page, (*p)[0]...), (*p)[1:]
+	}
+	return page, nil
+}
+
+func (h *testAccounts) SelectAccountCoins(firstAccount uint32) group.Selection {
+	pages := make(accountPages, len(h.accounts))
+	for _, held := range h.listSyncedCoins(func(ledger.HeldCoin) bool { return true }) {
+		pages[held.Account] = append(pages[held.Account], held)
+	}
+	return new(pages[firstAccount:])
+}
+
 func (h *testAccounts) SelectUnconfirmed() group.Selection {
 	return &testSelection{h.listSyncedCoins(hasUnconfirmedServer), new(func())}
 }
@@ -135,7 +163,7 @@ func (h *testAccounts) Visit(account uint32, visit func(group.Account)) error {
 	return nil
 }
 
-func (*testAccounts) AwaitUnlocks() {}
+func (h *testAccounts) AwaitUnlocks() { runOnce(&h.onUnlock) }
 
 func (h *testAccounts) Sync() error {
 	for account, w := range h.accounts {

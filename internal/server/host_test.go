@@ -199,6 +199,51 @@ func TestSweepCoversACoinThatIsNotSyncedYet(t *testing.T) {
 	f.awaitHeal(time.Second)
 }
 
+// The account has accepted a reply from before the recovery, and appends its coin before it releases its lock.
+func TestSweepCoversACoinThatIsBeingSaved(t *testing.T) {
+	t.Parallel()
+	f, h := newHostFleet(t, 4, 4)
+	h.start()
+	owner, saved := h.accounts[1], h.accounts[1].entries
+	owner.entries, h.syncedCounts[1] = nil, 0
+	h.onUnlock = func() {
+		if !h.group.GetView().SweptServers.Has(repairTarget) {
+			t.Error("the host awaits the locks before the accounts can see the recovery")
+		}
+		owner.entries = saved
+	}
+	f.wipeTarget()
+	f.awaitHeal(time.Second)
+}
+
+// Each process ends after its first stored batch. The batches end inside accounts, of 4,500 coins each.
+func TestHostAuditContinuesAfterEachRestart(t *testing.T) {
+	t.Parallel()
+	const coinCount, accountCount, batchCount, lostCoin = 9000, 2, 4, 8999
+	f, h := newHostFleet(t, coinCount, accountCount)
+	h.start()
+	f.setTargetNumber(lostCoin, false)
+	checkedCount, storeCount, requests := 0, 0, map[*wire.Request]bool{}
+	h.network.onRequest = func(request *wire.Request) {
+		if request.Op == wire.OpCheck && !requests[request] {
+			requests[request], checkedCount = true, checkedCount+len(request.Coins)
+		}
+	}
+	h.restartWithDueAudit()
+	h.onStore = func() { storeCount++ }
+	for batch := range batchCount - 1 {
+		f.waitUntil("the host stores its cursor", 5*time.Second, func() bool { return storeCount > batch })
+		h.group.Close()
+		h.start()
+	}
+	f.awaitHeal(time.Second)
+	f.runFor(2 * time.Second)
+	// The next audit starts at the first coin again.
+	checkedCount = 0
+	h.restartWithDueAudit()
+	f.waitUntil("the next audit checks every coin", 5*time.Second, func() bool { return checkedCount == coinCount })
+}
+
 func TestHostAuditFindsALossThatNoHorizonShows(t *testing.T) {
 	t.Parallel()
 	const coinCount, accountCount, lostCoin = 64, 8, 21
@@ -209,10 +254,7 @@ func TestHostAuditFindsALossThatNoHorizonShows(t *testing.T) {
 	if missingCount := f.countMissingNumbers(f.size.All()); missingCount != 1 {
 		t.Fatalf("before the audit, %d ANs are missing, expected 1", missingCount)
 	}
-	h.group.Close()
-	const auditStampOffset = 1
-	copy(h.state[auditStampOffset:], []byte{1, 0, 0, 0})
-	h.start()
+	h.restartWithDueAudit()
 	f.awaitHeal(5 * time.Second)
 	if loaded := h.listLoadedAccounts(); !slices.Equal(loaded, []int{lostCoin % accountCount}) {
 		t.Errorf("the audit loaded the accounts %v, expected only that of coin %d", loaded, lostCoin)

@@ -69,7 +69,7 @@ func requireSelections(t *testing.T, stores []*Store, minStamp replica.Stamp) (i
 	if actual := database.Catalog.GetTotals(); actual != totals {
 		t.Fatalf("the totals are %+v, expected %+v", actual, totals)
 	}
-	var unconfirmed, atRisk []ledger.HeldCoin
+	var unconfirmed, atRisk, afterFirstAccount []ledger.HeldCoin
 	for _, held := range coins {
 		if held.UnconfirmedServers != 0 {
 			unconfirmed = append(unconfirmed, held)
@@ -78,10 +78,17 @@ func requireSelections(t *testing.T, stores []*Store, minStamp replica.Stamp) (i
 		if held.GetNewestStamp() >= minStamp {
 			atRisk = append(atRisk, held)
 		}
+		if held.Account >= 1 {
+			afterFirstAccount = append(afterFirstAccount, held)
+		}
 	}
 	actual := collectSelection(t, database.SelectUnconfirmedCoins(isOpenAccount), nil)
 	if !slices.Equal(actual, unconfirmed) {
 		t.Fatalf("the unconfirmed coins are %v, expected %v", actual, unconfirmed)
+	}
+	actual = collectSelection(t, database.SelectAccountCoins(1, isOpenAccount), nil)
+	if !slices.Equal(actual, afterFirstAccount) {
+		t.Fatalf("the coins from account 1 on are %v, expected %v", actual, afterFirstAccount)
 	}
 	selection := database.SelectCoins(minStamp, isOpenAccount)
 	if actual := collectSelection(t, selection, nil); !slices.Equal(actual, atRisk) {

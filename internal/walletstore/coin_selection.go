@@ -59,6 +59,14 @@ func (d *Database) SelectUnconfirmedCoins(isIncluded func(*Account) bool) *Selec
 	return &Selection{database: d, isIncluded: isIncluded, isUnconfirmedOnly: true}
 }
 
+// SelectAccountCoins selects all held coins of the accounts from firstAccount on for which isIncluded is true.
+// It reads their ledgers, so each page holds whole accounts, and the pages ascend by account.
+func (d *Database) SelectAccountCoins(firstAccount uint32, isIncluded func(*Account) bool) *Selection {
+	s := d.SelectCoins(0, func(a *Account) bool { return a.Number >= firstAccount && isIncluded(a) })
+	s.startLedgers()
+	return s
+}
+
 // Next returns about limit further coins, or none at the end. It includes the readable coins of a damaged wallet,
 // since one with an intact ledger is in service again after the next start.
 // After an error s must not be used again.

@@ -13,6 +13,9 @@ import (
 type Accounts interface {
 	// SelectCoins selects at least the synced held coins with a stamp of minStamp or later.
 	SelectCoins(minStamp replica.Stamp) Selection
+	// SelectAccountCoins selects the synced held coins of the accounts from firstAccount on.
+	// Its pages hold whole accounts, and ascend by account.
+	SelectAccountCoins(firstAccount uint32) Selection
 	// SelectUnconfirmed selects at least the synced held coins that have unconfirmed servers.
 	SelectUnconfirmed() Selection
 	// GetSeed returns the seed of account without loading it, or the zero seed if it cannot be read.

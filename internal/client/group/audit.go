@@ -1,6 +1,8 @@
 package group
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"example.com/lodestone/internal/client/check"
@@ -9,6 +11,20 @@ import (
 
 // An audit pauses for auditPause after each auditPageSize coins, so that it takes up to two hours for 50 million.
 const auditPageSize, auditPause = 1 << 12, 500 * time.Millisecond
+
+// auditCursor is the first coin that the open audit has not checked, in the order of accounts and then of coin IDs.
+// It is zero between audits.
+type auditCursor struct {
+	Account uint32
+	// NextCoin is a coin.ID, or one above the highest.
+	NextCoin uint64
+}
+
+func getCursor(held ledger.HeldCoin) auditCursor { return auditCursor{held.Account, uint64(held.Coin)} }
+
+func (c auditCursor) compare(other auditCursor) int {
+	return cmp.Or(cmp.Compare(c.Account, other.Account), cmp.Compare(c.NextCoin, other.NextCoin))
+}
 
 // auditor implements audit.Auditor.
 type auditor Group
@@ -19,29 +35,48 @@ func (a *auditor) AuditCoins(done func(isComplete bool)) { (*Group)(a).auditPage
 
 // auditPage checks the next page of selection, and gives each coin that fails somewhere to its account.
 func (g *Group) auditPage(selection Selection, done func(isComplete bool)) {
-	selectAll := func() (Selection, error) { return g.accounts.SelectCoins(0), nil }
-	g.readPage(selection, selectAll, auditPageSize, func(selection Selection, coins []ledger.HeldCoin) {
-		if len(coins) == 0 || !g.engine.IsStarted {
-			done(selection != nil && len(coins) == 0)
+	start := g.auditCursor
+	selectRest := func() (Selection, error) { return g.accounts.SelectAccountCoins(start.Account), nil }
+	g.readPage(selection, selectRest, auditPageSize, func(selection Selection, coins []ledger.HeldCoin) {
+		if len(coins) == 0 {
+			done(selection != nil)
 			return
 		}
-		g.auditCoins(coins, 0, func() { g.auditPage(selection, done) })
+		coins = slices.DeleteFunc(coins, func(held ledger.HeldCoin) bool { return getCursor(held).compare(start) < 0 })
+		slices.SortFunc(coins, func(a, b ledger.HeldCoin) int { return getCursor(a).compare(getCursor(b)) })
+		g.auditCoins(coins, 0, selection, done)
 	})
 }
 
-// auditCoins repeats the check of coins until a quorum answers, so that an outage does not restart a long audit.
-func (g *Group) auditCoins(coins []ledger.HeldCoin, retryCount int, then func()) {
-	g.checkCoins(coins, func(coins []ledger.HeldCoin, statuses []check.CoinStatus, hasQuorum bool) {
-		if !hasQuorum && g.engine.IsStarted {
+// auditCoins checks coins, which ascend by cursor, in batches of auditPageSize, and stores the cursor after each.
+// It repeats a batch until a quorum answers, and then continues with the next page of selection.
+func (g *Group) auditCoins(coins []ledger.HeldCoin, retryCount int, selection Selection, done func(isComplete bool)) {
+	if !g.engine.IsStarted {
+		done(false)
+		return
+	}
+	if len(coins) == 0 {
+		g.auditPage(selection, done)
+		return
+	}
+	count := min(len(coins), auditPageSize)
+	g.checkCoins(slices.Clone(coins[:count]), func(batch []ledger.HeldCoin, statuses []check.CoinStatus, hasQuorum bool) {
+		if !hasQuorum {
 			delay := g.engine.ComputeBackoff(auditPause, time.Minute, retryCount)
-			g.engine.StartTimer(delay, func() { g.auditCoins(coins, retryCount+1, then) })
+			g.engine.StartTimer(delay, func() { g.auditCoins(coins, retryCount+1, selection, done) })
 			return
 		}
 		for index := range statuses {
-			g.applyAuditStatus(&coins[index], &statuses[index])
+			g.applyAuditStatus(&batch[index], &statuses[index])
 		}
 		g.advanceQueues()
-		g.engine.StartTimer(auditPause, then)
+		// The accounts store the failing coins during the pause.
+		g.engine.StartTimer(auditPause, func() {
+			g.auditCursor = getCursor(coins[count-1])
+			g.auditCursor.NextCoin++
+			g.storeState()
+			g.auditCoins(coins[count:], 0, selection, done)
+		})
 	})
 }
 

@@ -63,11 +63,12 @@ type Group struct {
 	payments    paymentDelay
 
 	// The lock of engine guards the other fields.
-	engine     engine.Engine
-	rpc        rpc.Caller
-	subscriber subscription.Subscriber
-	scheduler  *repair.Scheduler
-	audits     audit.Schedule
+	engine      engine.Engine
+	rpc         rpc.Caller
+	subscriber  subscription.Subscriber
+	scheduler   *repair.Scheduler
+	audits      audit.Schedule
+	auditCursor auditCursor
 	// demandCount is the sum of AddDemand. The Group isRunning while that is above 0, or it is started.
 	demandCount int
 	isRunning   bool

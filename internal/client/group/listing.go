@@ -71,6 +71,7 @@ func (g *Group) listSweepPage(target coin.ServerIndex) {
 	selectCoins := func() (_ Selection, err error) {
 		// An account may be saving a coin on a reply from before the recovery. Once it
 		// has released its lock, that coin is in its store, and it takes no further such reply.
+		//safeguard:drop host-selects-after-account-locks
 		g.accounts.AwaitUnlocks()
 		//safeguard:drop host-selects-after-sync
 		err = g.accounts.Sync()

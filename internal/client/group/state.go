@@ -12,9 +12,10 @@ const stateVersion = 1
 
 // storedState is everything that a Group stores, in the little-endian encoding of package binary.
 type storedState struct {
-	Version    uint8
-	AuditStamp uint32
-	Servers    [coin.MaxServers]storedServer
+	Version     uint8
+	AuditStamp  uint32
+	AuditCursor auditCursor
+	Servers     [coin.MaxServers]storedServer
 }
 
 type storedServer struct {
@@ -37,6 +38,7 @@ func (g *Group) loadState(encoded []byte, handled *[coin.MaxServers]uint32) erro
 			len(encoded), state.Version, binary.Size(state), stateVersion)
 	}
 	g.engine.Ledger.Apply(&ledger.Entry{Kind: ledger.EntryAuditDue, Stamp: state.AuditStamp})
+	g.auditCursor = state.AuditCursor
 	for server := range g.engine.Size.All().Members() {
 		stored := &state.Servers[server]
 		g.engine.Ledger.Apply(&ledger.Entry{
@@ -49,7 +51,9 @@ func (g *Group) loadState(encoded []byte, handled *[coin.MaxServers]uint32) erro
 }
 
 func (g *Group) encodeState() []byte {
-	state := storedState{Version: stateVersion, AuditStamp: uint32(g.engine.Ledger.GetAuditStamp())}
+	state := storedState{
+		Version: stateVersion, AuditStamp: uint32(g.engine.Ledger.GetAuditStamp()), AuditCursor: g.auditCursor,
+	}
 	for _, entry := range g.engine.Ledger.GetEntries(g.engine.Size) {
 		if entry.Kind == ledger.EntryChecked {
 			state.Servers[entry.Server] = storedServer{

@@ -83,6 +83,9 @@ func (g *Group) applyEntries(entries []ledger.Entry) {
 			s.beginSweep(replica.Stamp(entry.Stamp))
 			s.recoveryCount, s.sweep, s.isSweepListed = s.recoveryCount+1, nil, false
 		}
+		if entry.Kind == ledger.EntryAuditDue {
+			g.auditCursor = auditCursor{}
+		}
 	}
 	g.publishView()
 	g.storeState()

@@ -101,6 +101,9 @@ func (p *hostProcess) SelectCoins(minStamp replica.Stamp) group.Selection {
 	})
 }
 
+// SelectAccountCoins selects nothing, since no workload lasts until an audit is due.
+func (*hostProcess) SelectAccountCoins(uint32) group.Selection { return new(coinSelection) }
+
 func (p *hostProcess) SelectUnconfirmed() group.Selection {
 	return p.selectCoins(func(held *ledger.HeldCoin) bool { return held.UnconfirmedServers != 0 })
 }

@@ -138,15 +138,20 @@ func (a *wallet) readSyncedLedger() *ledger.Ledger {
 type selection struct {
 	world *world
 	coins []ledger.HeldCoin
+	// hasOnePage keeps the coins of each account together.
+	hasOnePage bool
 }
 
 func (s *selection) Next(int) ([]ledger.HeldCoin, error) {
 	page := s.coins[:min(1+s.world.random.IntN(maxCoinCount), len(s.coins))]
+	if s.hasOnePage {
+		page = s.coins
+	}
 	s.coins = s.coins[len(page):]
 	return page, nil
 }
 
-func (r *hostRun) selectCoins(isSelected func(*ledger.HeldCoin) bool) group.Selection {
+func (r *hostRun) selectCoins(isSelected func(*ledger.HeldCoin) bool) *selection {
 	selected := &selection{world: r.host.world}
 	for _, a := range r.host.world.wallets {
 		synced := a.readSyncedLedger()
@@ -165,6 +170,16 @@ func (r *hostRun) SelectCoins(minStamp replica.Stamp) group.Selection {
 		held.UnconfirmedServers = 0 // The index of a real host has only stamps.
 		return held.GetNewestStamp() >= minStamp
 	})
+}
+
+func (r *hostRun) SelectAccountCoins(firstAccount uint32) group.Selection {
+	selected := r.selectCoins(func(held *ledger.HeldCoin) bool {
+		held.UnconfirmedServers = 0
+		return true
+	})
+	selected.coins = slices.DeleteFunc(selected.coins, func(held ledger.HeldCoin) bool { return held.Account < firstAccount })
+	selected.hasOnePage = true
+	return selected
 }
 
 func (r *hostRun) SelectUnconfirmed() group.Selection {
