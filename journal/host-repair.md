@@ -45,7 +45,7 @@ Each has a safeguard marker, and a test that fails without it.
 
 | Race | Rule |
 |---|---|
-| An account saves a coin on an old reply while the sweep selects | The host publishes the recovery, takes each loaded account's lock once, syncs, and then selects. The test covers the sync, not the locks. |
+| An account saves a coin on an old reply while the sweep selects | The host publishes the recovery, takes each loaded account's lock once, syncs, and then selects. |
 | A recovery arrives while a page is being read | The page is dropped, and the listing starts again. |
 | A recovery arrives between a fix and its account's entry | The account compares a count of recoveries, and submits the coin again. |
 | The host crashes after a refusal | The sweep ends only after the account's sync. |
@@ -88,16 +88,51 @@ as the storm's, so these runs rank only the healing time.
 | Workers at a lower priority | 0.97 | 118 | 25 |
 | Two workers | 1.69 | 21 | 53 |
 
-`host-storm-fails-payments` failed no payment in any run. It meets its p99 limit only with spare cores, so it is in `slow.txt`.
+## A storm on few cores
 
-| Accounts | Cores for all 26 processes | Runs | Healed, s | Quiet p99, ms | Storm p99, ms | Result |
-|---|---|---|---|---|---|---|
-| 120,000 | 14 | 1 | 1.4 | 9 | 46 | Passes |
-| 10,000 | 4 | 3 | 1.1 to 1.7 | 51 to 63 | 421 to 571 | Fails |
-| 5,000 | 2 | 2 | 2.1 to 2.6 | 60 to 73 | 415 to 634 | Fails |
-| 5,000, a restart without a restore | 2 | 1 | 1.1 | 87 | 213 | Passes |
+`host-storm-fails-payments` runs the host, its load and 25 servers on four cores. It failed no payment, but missed its p99 limit of
+three times the quiet p99 plus 50 ms. With 120,000 accounts on 14 cores it passed, at 46 ms against 9.
 
-The cause of the failures is unknown. In the 2.1 s run, the host used 0.44 s of CPU time and the restored server 0.30 s.
+The servers alone use 1.7 of the four cores without payments, and the quiet load leaves one core idle. A `send` asks no server, yet it took
+up to 490 ms in the storm, so the payments waited inside the host. An execution trace showed 150 to 275 runnable goroutines on average for
+1.2 s, while the kernel gave the host one core. The derivations took about four times their CPU time. There were four causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A payer holds its sent coin for 5 s after the claim. A sweep listed both versions, and gave the earlier to its account, which checked it on 25 servers. | `RecheckCoins` woke the goroutines of 41% of all scheduler delay. The cost grows with the payment rate. | A sent coin that is known to be spent is left to the shared check for claims. |
+| The window stopped shrinking at one busy worker, which takes all the CPU time that payments leave. | The derivations used 0.49 s of the host's 2.23 s. | While the host has payments, the next part waits as long as the last derivation has waited for a core. |
+| Each part with a refused coin caused a check with 25 key exchanges. | 0.08 s in the host, and the same exchanges in the servers. | Small checks are 200 ms apart. |
+| The first eight parts started before any signal. | By reading. | A run starts with one part for each worker. |
+
+The pause follows the worker's own wait, and not the payment delay. A lost near server also delays payments, and must not slow the repairs.
+One collection took 127 ms, because its threads were descheduled too. It was not changed.
+
+All runs have 40,000 accounts on four cores. Other jobs overloaded the machine, with a load average of 100 to 230, and partly used those cores.
+The quiet p99 shows how much. Each row is one run, so the table does not separate the last three changes.
+
+| Variant | Healed, s | Quiet p99, ms | Storm p99, ms | Limit, ms |
+|---|---|---|---|---|
+| Before | 2.6 | 26 | 364 | 128 |
+| Before | 2.9 | 30 | 570 | 140 |
+| Only the first change | 2.0 | 28 | 165 | 134 |
+| Only the first change | 1.7 | 19 | 219 | 107 |
+| All, with twice the pause, and only while payments are delayed | 3.1 | 29 | 112 | 137 |
+| All, with twice the pause and four first parts | 6.0 | 79 | 276 | 287 |
+| All, with the pause also without payments | 2.0 | 27 | 109 | 131 |
+| **All** | 3.9 | 47 | 157 | 191 |
+| **All** | 4.8 | 72 | 166 | 266 |
+
+The storm p99 is not within twice the quiet one. The slowest payments now fall into the first 300 ms, in which the restored server starts,
+connects and catches up. The servers then use three of the four cores, and the host, which repairs nothing yet, gets 0.2 to 0.4.
+In the run with only the first change and a p99 of 219 ms, that period alone had payments of over 200 ms. The case depends on timing, so it stays in `slow.txt`.
+
+With all changes, one run of `hosted-tenth` with a 28 s load on 14 cores healed in 1.82 s, with a storm p99 of 57 ms against a quiet 19.
+
+## The audit's cursor
+
+The audit reads the accounts in the order of their numbers. After each 4,096 coins and their pause it stores the next account and coin ID, in
+the row of the sweeps. An account alone would not do, since one account can hold most coins. The write that schedules the next audit clears the cursor.
+A crash in the milliseconds between a finding and its account's entry can leave that coin to the next audit.
 
 ## What failed
 
@@ -113,5 +148,4 @@ The cause of the failures is unknown. In the 2.1 s run, the host used 0.44 s of 
 
 ## Left open
 
-- An audit has no stored position. A host that restarts more often than an audit takes, up to two hours, never finishes one.
 - Parts are sorted by coin ID within pages of 32,768 coins, not overall. Few of them can be installed while the target still loads.

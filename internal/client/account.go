@@ -35,6 +35,6 @@ func (a *account) ConfirmRepairs(confirmation repair.Confirmation) {
 	a.runIfOpen(func() { a.repairs.ConfirmRepairs(confirmation) })
 }
 
-func (a *account) RecheckCoins(versions []coin.Version, servers quorum.Set) {
-	a.runIfOpen(func() { a.repairs.RecheckCoins(versions, servers) })
+func (a *account) RecheckCoins(versions []coin.Version, servers quorum.Set, areSpent bool) {
+	a.runIfOpen(func() { a.repairs.RecheckCoins(versions, servers, areSpent) })
 }

@@ -27,6 +27,25 @@ type testAccounts struct {
 	onPage, onVisit, onStore func()
 	// onUnlock runs once, as the rest of the critical section of an account whose lock AwaitUnlocks waits for.
 	onUnlock func()
+	// onSelect runs once, after a sweep has selected its coins.
+	onSelect func()
+	// preemptedTime is how long the derivation after each GetSeed appears to take. readingCount counts Now since then.
+	preemptedTime time.Duration
+	readingCount  int
+}
+
+// hostNetwork is the group.Network of accounts.
+type hostNetwork struct {
+	*testWallet
+	accounts *testAccounts
+}
+
+func (n hostNetwork) Now() time.Duration {
+	n.accounts.readingCount++
+	if n.accounts.readingCount == 2 {
+		return n.fleet.now + n.accounts.preemptedTime
+	}
+	return n.fleet.now
 }
 
 // newHostFleet returns a fleet in which coinCount coins of accountCount accounts pass on every server.
@@ -47,7 +66,9 @@ func newHostFleet(t *testing.T, coinCount, accountCount int) (*walletFleet, *tes
 // start runs the Group until it has subscribed.
 func (h *testAccounts) start() {
 	var err error
-	h.group, err = group.New(group.Config{Client: h.network.buildConfig(), Network: h.network, Accounts: h, State: h.state})
+	h.group, err = group.New(group.Config{
+		Client: h.network.buildConfig(), Network: hostNetwork{h.network, h}, Accounts: h, State: h.state,
+	})
 	h.fleet.requireNoError(err)
 	h.network.handleEnvelope = h.group.HandleEnvelope
 	h.group.Start()
@@ -122,6 +143,7 @@ func runOnce(hook *func()) {
 
 func (h *testAccounts) SelectCoins(minStamp replica.Stamp) group.Selection {
 	isSelected := func(held ledger.HeldCoin) bool { return held.GetNewestStamp() >= minStamp }
+	defer runOnce(&h.onSelect)
 	return &testSelection{h.listSyncedCoins(isSelected), &h.onPage}
 }
 
@@ -147,10 +169,18 @@ func (h *testAccounts) SelectUnconfirmed() group.Selection {
 	return &testSelection{h.listSyncedCoins(hasUnconfirmedServer), new(func())}
 }
 
-func (h *testAccounts) GetSeed(account uint32) coin.Seed { return h.fleet.getSeed(coin.ID(account)) }
+func (h *testAccounts) GetSeed(account uint32) coin.Seed {
+	h.readingCount = 0
+	return h.fleet.getSeed(coin.ID(account))
+}
 
 func (h *testAccounts) Visit(account uint32, visit func(group.Account)) error {
 	runOnce(&h.onVisit)
+	visit(h.loadAccount(account).AsAccount())
+	return nil
+}
+
+func (h *testAccounts) loadAccount(account uint32) *testWallet {
 	w := h.accounts[account]
 	if w.Client == nil {
 		config := w.buildConfig()
@@ -159,8 +189,19 @@ func (h *testAccounts) Visit(account uint32, visit func(group.Account)) error {
 		w.handleEnvelope = w.HandleEnvelope
 		w.Start()
 	}
-	visit(w.AsAccount())
-	return nil
+	return w
+}
+
+// payCoin moves the one coin of payer to payee. The payer does not check for the claim.
+func (h *testAccounts) payCoin(payer, payee uint32) {
+	isSaved := false
+	h.loadAccount(payer).Client.Send(nil, 1, 1, func(offers []client.Offer, err error) {
+		h.fleet.requireNoError(err)
+		h.loadAccount(payee).Receive(offers, 1, time.Second, func(results []client.TransferResult, err error) {
+			isSaved = err == nil && results[0].Outcome == client.OutcomeSaved
+		})
+	})
+	h.fleet.waitUntil("the payee has saved the coin", time.Second, func() bool { return isSaved })
 }
 
 func (h *testAccounts) AwaitUnlocks() { runOnce(&h.onUnlock) }

@@ -60,6 +60,35 @@ func TestHostRepairsAllAccountsInFullPartsWithoutLoadingAny(t *testing.T) {
 	}
 }
 
+func TestHostPausesOnlyWhileItsPaymentsShareABusyCore(t *testing.T) {
+	t.Parallel()
+	const preemptedTime = 200 * time.Millisecond
+	f, h := newHostFleet(t, 3*wire.MaxRequestCoins, 1)
+	h.start()
+	for _, test := range []struct{ isPreempted, hasPayments bool }{{true, false}, {false, true}, {true, true}} {
+		h.preemptedTime = 0
+		if test.isPreempted {
+			h.preemptedTime = preemptedTime
+		}
+		var startTimes []time.Duration
+		h.network.onRequest = func(request *wire.Request) {
+			if request.Op == wire.OpCollect {
+				startTimes = append(startTimes, f.now)
+				if test.hasPayments {
+					h.group.ObservePayment(time.Millisecond)
+				}
+			}
+		}
+		f.wipeTarget()
+		f.awaitHeal(2 * time.Second)
+		h.awaitSweep()
+		elapsed := startTimes[len(startTimes)-1] - startTimes[0]
+		if hasPaused := elapsed >= preemptedTime; hasPaused != (test.isPreempted && test.hasPayments) {
+			t.Errorf("%+v: the last part started %v after the first", test, elapsed)
+		}
+	}
+}
+
 // The tenant knows its own seed, sees every packet of the host, and may ask the servers whatever it likes.
 func TestTenantReadsNothingOfOtherAccounts(t *testing.T) {
 	t.Parallel()
@@ -121,6 +150,27 @@ func TestMovingCoinLeavesItsPartAndTheSweepToItsAccount(t *testing.T) {
 	}
 	if loaded := h.listLoadedAccounts(); !slices.Equal(loaded, []int{movingCoin % accountCount}) {
 		t.Errorf("the host loaded the accounts %v, expected only that of coin %d", loaded, movingCoin)
+	}
+}
+
+// A busy host has thousands of such coins, and a check by each account would delay its payments.
+func TestSweepLeavesClaimedCoinsToTheCheckForClaims(t *testing.T) {
+	t.Parallel()
+	const earlyPayer, latePayer, payee = 0, 1, 2
+	f, h := newHostFleet(t, 4, 4)
+	h.start()
+	h.payCoin(earlyPayer, payee)
+	h.accounts[earlyPayer].Close()
+	h.accounts[earlyPayer].Client = nil
+	h.onSelect = func() { h.payCoin(latePayer, payee) }
+	f.wipeTarget()
+	f.awaitHeal(2 * time.Second)
+	h.awaitSweep()
+	if loaded := h.listLoadedAccounts(); !slices.Equal(loaded, []int{latePayer, payee}) {
+		t.Errorf("the loaded accounts are %v, expected only those of the payment during the sweep", loaded)
+	}
+	if checkCount := h.accounts[latePayer].requestCounts[wire.OpCheck]; checkCount > 0 {
+		t.Errorf("the payer during the sweep sent %d checks, expected none", checkCount)
 	}
 }
 

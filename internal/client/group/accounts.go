@@ -41,5 +41,5 @@ type Account interface {
 	// ConfirmRepairs is repair.Manager.ConfirmRepairs.
 	ConfirmRepairs(confirmation repair.Confirmation)
 	// RecheckCoins is repair.Manager.RecheckCoins.
-	RecheckCoins(versions []coin.Version, servers quorum.Set)
+	RecheckCoins(versions []coin.Version, servers quorum.Set, areSpent bool)
 }

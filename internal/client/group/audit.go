@@ -60,7 +60,8 @@ func (g *Group) auditCoins(coins []ledger.HeldCoin, retryCount int, selection Se
 		return
 	}
 	count := min(len(coins), auditPageSize)
-	g.checkCoins(slices.Clone(coins[:count]), func(batch []ledger.HeldCoin, statuses []check.CoinStatus, hasQuorum bool) {
+	batch := slices.Clone(coins[:count])
+	g.checkCoins(batch, func(batch []ledger.HeldCoin, statuses []check.CoinStatus, hasQuorum bool) {
 		if !hasQuorum {
 			delay := g.engine.ComputeBackoff(auditPause, time.Minute, retryCount)
 			g.engine.StartTimer(delay, func() { g.auditCoins(coins, retryCount+1, selection, done) })
@@ -82,8 +83,8 @@ func (g *Group) auditCoins(coins []ledger.HeldCoin, retryCount int, selection Se
 
 func (g *Group) applyAuditStatus(held *ledger.HeldCoin, status *check.CoinStatus) {
 	known := held.UnconfirmedServers | g.GetView().FindServersAtRisk(held.Stamps)
-	isClaimed := held.IsSent && status.Health == check.HealthSpent
-	if status.FindFailingServers()&^known != 0 && !isClaimed {
-		g.returnCoin(status.Coin, pendingCoin{generation: status.Generation, account: held.Account})
+	if status.FindFailingServers()&^known != 0 {
+		failing := pendingCoin{generation: status.Generation, account: held.Account, isSent: held.IsSent}
+		g.returnCoin(status.Coin, failing, status.Health == check.HealthSpent)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/check"
+	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/client/repair"
 	"example.com/lodestone/internal/protocol/coin"
@@ -14,6 +15,8 @@ import (
 const (
 	// maxCheckSize bounds the coins of one check, and maxCheckCount the checks that run at once.
 	maxCheckSize, maxCheckCount = 1 << 13, 2
+	// checkInterval separates the checks below maxCheckSize, since each costs a key exchange with every server.
+	checkInterval = 200 * time.Millisecond
 	// A coin that is checked again and again backs off between these delays.
 	minCheckBackoff, maxCheckBackoff = 100 * time.Millisecond, 2 * time.Second
 )
@@ -22,6 +25,8 @@ const (
 type checkQueue struct {
 	queued      []coin.ID
 	activeCount int
+	// intervalTimer is pending for checkInterval after the start of a check.
+	intervalTimer *engine.Timer
 	// failureCount counts the checks in a row that fewer than a quorum answered.
 	failureCount int
 }
@@ -40,6 +45,9 @@ func (g *Group) queueCheck(ids []coin.ID) {
 func (g *Group) startCheck() {
 	q := &g.checks
 	for len(q.queued) > 0 && q.activeCount < maxCheckCount && g.isRunning {
+		if len(q.queued) < maxCheckSize && q.intervalTimer.IsPending() {
+			return
+		}
 		var coins []ledger.HeldCoin
 		count := min(len(q.queued), maxCheckSize)
 		for _, id := range q.queued[:count] {
@@ -51,6 +59,8 @@ func (g *Group) startCheck() {
 		q.queued = q.queued[count:]
 		if len(coins) > 0 {
 			q.activeCount++
+			q.intervalTimer.Stop()
+			q.intervalTimer = g.engine.StartTimer(checkInterval, g.startCheck)
 			g.checkCoins(coins, g.handleStatuses)
 		}
 	}
@@ -117,15 +127,10 @@ func (g *Group) applyStatus(status *check.CoinStatus, hasQuorum bool) (refusalCo
 	switch {
 	case !exists:
 		return 0, false
-	case status.Health == check.HealthSpent && pending.isSent:
-		// Its account will see the claim by itself.
-		g.removeCoin(status.Coin)
-		g.countTargets(pending.swept, pending.submitted, -1)
-		return 0, false
 	case !hasQuorum && status.Health == check.HealthNoQuorum:
 	case !mayPass || pending.refusalCount >= repair.MaxSharedRefusalCount:
 		g.removeCoin(status.Coin)
-		g.returnCoin(status.Coin, pending)
+		g.returnCoin(status.Coin, pending, status.Health == check.HealthSpent)
 		return 0, false
 	default:
 		pending.refusalCount++

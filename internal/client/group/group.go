@@ -110,7 +110,10 @@ func New(config Config) (*Group, error) {
 	g.engine.Ledger = ledger.NewForHost()
 	g.rpc.Init(&g.engine, (*holdings)(g))
 	g.subscriber.Init(&g.rpc, (*noticeHandler)(g))
-	options := repair.HostOptions{WorkerCount: max(config.WorkerCount, 1), IsPaymentDelayed: g.isPaymentDelayed}
+	options := repair.HostOptions{
+		WorkerCount:      max(config.WorkerCount, 1),
+		IsPaymentDelayed: g.isPaymentDelayed, HasRecentPayment: g.hasRecentPayment,
+	}
 	g.scheduler = repair.NewHostScheduler(&g.rpc, (*holdings)(g), options)
 	if err := g.loadState(config.State, &config.Handled); err != nil {
 		return nil, err

@@ -45,10 +45,21 @@ func (g *Group) ObservePayment(delay time.Duration) {
 	}
 }
 
+func (g *Group) hasRecentPayment() bool {
+	p := &g.payments
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isRecent(g.engine.Now())
+}
+
+func (p *paymentDelay) isRecent(now time.Duration) bool {
+	return p.quiet != 0 && now-p.sampledAt < maxSampleAge
+}
+
 func (g *Group) isPaymentDelayed() bool {
 	p := &g.payments
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	limit := time.Duration(delayFactor*float64(p.quiet)) + minPaymentSlack
-	return p.quiet != 0 && g.engine.Now()-p.sampledAt < maxSampleAge && p.recent.GetSmoothed() > limit
+	return p.isRecent(g.engine.Now()) && p.recent.GetSmoothed() > limit
 }

@@ -51,7 +51,7 @@ func (g *Group) countTargets(swept, submitted quorum.Set, delta int) {
 }
 
 // addCoin merges c into the pending coins, and appends id to the element of added for each new target.
-// Of two versions of one coin, the earlier goes back to its account.
+// Of two versions of one coin, the earlier is spent, since a quorum has the record of the later.
 func (g *Group) addCoin(added *[coin.MaxServers][]coin.ID, id coin.ID, c pendingCoin) {
 	if c.getTargets() == 0 {
 		return
@@ -60,10 +60,10 @@ func (g *Group) addCoin(added *[coin.MaxServers][]coin.ID, id coin.ID, c pending
 	if exists && (previous.generation != c.generation || previous.account != c.account) {
 		if previous.generation >= c.generation {
 			g.countTargets(c.swept, c.submitted, 1)
-			g.returnCoin(id, c)
+			g.returnCoin(id, c, previous.generation > c.generation)
 			return
 		}
-		g.returnCoin(id, previous)
+		g.returnCoin(id, previous, true)
 		previous = pendingCoin{}
 	}
 	g.countTargets(c.swept&^previous.swept, c.submitted&^previous.submitted, 1)

@@ -23,6 +23,7 @@ type visit struct {
 type visitKey struct {
 	account          uint32
 	swept, submitted quorum.Set
+	isSpent          bool
 	// isConfirmed means that the coin passed on the one server of submitted, as in repair.Confirmation.
 	isConfirmed   bool
 	stamp         replica.Stamp
@@ -36,8 +37,13 @@ type visitQueue struct {
 }
 
 // returnCoin has the account of c check it. c is not pending, and still counts for its targets.
-func (g *Group) returnCoin(id coin.ID, c pendingCoin) {
-	key := visitKey{account: c.account, swept: c.swept, submitted: c.submitted}
+// It drops a sent coin that isSpent, whose claim the account sees by itself in a shared check.
+func (g *Group) returnCoin(id coin.ID, c pendingCoin, isSpent bool) {
+	if isSpent && c.isSent {
+		g.countTargets(c.swept, c.submitted, -1)
+		return
+	}
+	key := visitKey{account: c.account, swept: c.swept, submitted: c.submitted, isSpent: isSpent}
 	g.visits.queued = append(g.visits.queued, visit{coin.Version{Coin: id, Generation: c.generation}, key})
 }
 
@@ -87,7 +93,7 @@ func (g *Group) visitAccounts(visits []visit) error {
 					Versions: versions, Server: key.submitted.First(), Stamp: key.stamp, RecoveryCount: key.recoveryCount,
 				})
 			} else {
-				account.RecheckCoins(versions, key.swept)
+				account.RecheckCoins(versions, key.swept, key.isSpent)
 			}
 		})
 		if err != nil {

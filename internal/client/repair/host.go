@@ -2,6 +2,7 @@ package repair
 
 import (
 	"slices"
+	"time"
 
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
@@ -10,8 +11,10 @@ import (
 )
 
 const (
-	// initialHostWindow is the number of parts with which a host's run starts.
-	initialHostWindow = 8
+	// A host's run starts with one part for each worker, but with at most maxInitialHostWindow.
+	maxInitialHostWindow = 8
+	// maxPause bounds the sum of the pending pauses of a run.
+	maxPause = 250 * time.Millisecond
 	// maxPartsPerWorker parts may be with each worker, or wait for it.
 	maxPartsPerWorker = 5
 	// minHostReferralCount relays must call the target unreachable before a host leaves the others too.
@@ -27,6 +30,8 @@ type HostOptions struct {
 	WorkerCount int
 	// IsPaymentDelayed reports whether the host's payments are slower than without repairs, which shrinks the window.
 	IsPaymentDelayed func() bool
+	// HasRecentPayment reports whether the host has payments, for which the repairs pause while cores are short.
+	HasRecentPayment func() bool
 }
 
 // hostState is the Holdings of a host, and what its runs share.
@@ -34,12 +39,16 @@ type hostState struct {
 	Holdings
 	workers          workerPool
 	isPaymentDelayed func() bool
+	hasRecentPayment func() bool
 }
 
 // NewHostScheduler returns the Scheduler for the coins of many accounts. It awaits no notice, uses every relay over
 // TCP, and seals nothing under key shares. The ledger of caller must hold no coin, so that it has no key coin.
 func NewHostScheduler(caller *rpc.Caller, holdings Holdings, options HostOptions) *Scheduler {
-	host := &hostState{holdings, workerPool{limit: options.WorkerCount}, options.IsPaymentDelayed}
+	host := &hostState{
+		Holdings: holdings, workers: workerPool{limit: options.WorkerCount},
+		isPaymentDelayed: options.IsPaymentDelayed, hasRecentPayment: options.HasRecentPayment,
+	}
 	return &Scheduler{rpc: caller, holdings: host}
 }
 
@@ -48,6 +57,17 @@ func NewHostScheduler(caller *rpc.Caller, holdings Holdings, options HostOptions
 func (h *hostState) isCongested() bool {
 	w := &h.workers
 	return w.partCount > maxPartsPerWorker*w.limit || w.partCount > 1 && h.isPaymentDelayed()
+}
+
+// pauseParts extends the time in which r starts no part by pause, to at most maxPause from now.
+func (r *run) pauseParts(pause time.Duration) {
+	if pause == 0 || r.backlog.isEmpty() {
+		return
+	}
+	now := r.rpc.Engine.Now()
+	r.pausedUntil = min(max(r.pausedUntil, now)+pause, now+maxPause)
+	r.pauseTimer.Stop()
+	r.pauseTimer = r.rpc.Engine.StartTimer(r.pausedUntil-now, r.advance)
 }
 
 // getHost returns nil in a single wallet.

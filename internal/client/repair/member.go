@@ -115,12 +115,14 @@ func (m *Manager) ConfirmRepairs(c Confirmation) {
 
 // RecheckCoins takes back versions, which the Group could not repair. It stores
 // servers as unconfirmed for them, without waiting for the sync, and checks them.
-func (m *Manager) RecheckCoins(versions []coin.Version, servers quorum.Set) {
+// If they areSpent, it leaves the sent ones to the check for claims.
+func (m *Manager) RecheckCoins(versions []coin.Version, servers quorum.Set, areSpent bool) {
 	e := m.verifier.rpc.Engine
 	var entries []ledger.Entry
 	var ids []coin.ID
 	for _, version := range versions {
-		if e.Ledger.IsHeld(version) {
+		isClaimed := areSpent && e.Ledger.IsSent(version.Coin)
+		if e.Ledger.IsHeld(version) && !isClaimed {
 			entries, ids = e.Ledger.AppendConfirmation(entries, version, 0, 0, servers), append(ids, version.Coin)
 		}
 	}

@@ -199,7 +199,7 @@ func (p *part) presentTickets(tickets *ticketSet) {
 	}
 	p.fix = caller.NewCall(t.server, tickets.buildFix(), &key, p.handleFixReply)
 	p.sendFix()
-	p.run.leaveWindow(p)
+	p.run.leaveWindow(p, tickets.preemptedTime)
 }
 
 // sendFix sends nothing once the tickets have expired. The relay's next reply then ends p.

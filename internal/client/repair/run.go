@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
@@ -38,6 +39,9 @@ type run struct {
 	// failedPartCount belongs to a host's run.
 	failedPartCount uint8
 	isClosed        bool
+	// pauseTimer is pending while a host starts no part, until pausedUntil.
+	pauseTimer  *engine.Timer
+	pausedUntil time.Duration
 	// awaitsProofWindow means that the backlog waits for the proofWindow.
 	awaitsProofWindow bool
 	// relays holds those that have not failed. A small run uses only the first.
@@ -104,7 +108,7 @@ func (r *run) start(notice wire.RepairNotice, from coin.ServerIndex) bool {
 }
 
 func (r *run) fillWindow() {
-	for hasStarted := true; hasStarted && r.window.GetRoom() > 0; {
+	for hasStarted := true; hasStarted && r.window.GetRoom() > 0 && !r.pauseTimer.IsPending(); {
 		hasStarted = r.startPart(0)
 	}
 }
@@ -121,7 +125,9 @@ func (r *run) advance() {
 	if len(r.parts) == 0 && r.hasSkipped {
 		r.isOutdated, r.hasSkipped = true, false
 	}
-	if r.fillWindow(); len(r.parts) == 0 && !r.awaitsProofWindow && (r.probe == nil || r.backlog.isEmpty()) {
+	r.fillWindow()
+	isWaiting := r.awaitsProofWindow || r.pauseTimer.IsPending() || r.probe != nil && !r.backlog.isEmpty()
+	if len(r.parts) == 0 && !isWaiting {
 		r.probe.Close()
 		r.target.endRun(r.hasFailed || !r.backlog.isEmpty())
 	}
@@ -144,7 +150,7 @@ func (r *run) refillBacklog() {
 	windowSize := initialWindow
 	r.isLarge = len(ids) > wire.MaxSmallRepairCoins
 	if r.target.scheduler.getHost() != nil {
-		r.isLarge, windowSize = true, initialHostWindow
+		r.isLarge, windowSize = true, min(r.workers.limit, maxInitialHostWindow)
 	} else if r.isLarge {
 		windowSize = minWindow
 	}
@@ -218,8 +224,8 @@ func (r *run) startPart(notice uint32) bool {
 	}
 }
 
-// leaveWindow follows the first fix of p.
-func (r *run) leaveWindow(p *part) {
+// leaveWindow follows the first fix of p, whose derivation has waited preemptedTime for a core.
+func (r *run) leaveWindow(p *part, preemptedTime time.Duration) {
 	if !p.isOpen {
 		return
 	}
@@ -227,6 +233,10 @@ func (r *run) leaveWindow(p *part) {
 	now, host := r.rpc.Engine.Now(), r.target.scheduler.getHost()
 	isLate := now-p.request.SentAt >= maxPartDelay+2*r.rpc.GetMinRoundTrip()
 	r.window.Release(1, isLate || host != nil && host.isCongested(), p.request.SentAt, now)
+	// The host's payments wait for the same cores, and even a single worker may take all that they leave.
+	if host != nil && host.hasRecentPayment() {
+		r.pauseParts(preemptedTime)
+	}
 	if host != nil && !r.hasSentHostFix {
 		r.hasSentHostFix = true
 		r.target.scheduler.holdings.HandleTransition()
@@ -319,6 +329,7 @@ func (r *run) probeRelays(reachable quorum.Set) {
 
 func (r *run) close() {
 	r.isClosed = true
+	r.pauseTimer.Stop()
 	r.probe.Close()
 	for _, p := range r.parts {
 		p.close()

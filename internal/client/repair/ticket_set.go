@@ -3,6 +3,7 @@ package repair
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/client/engine"
@@ -12,6 +13,9 @@ import (
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
+
+// One coin's derivation takes about 10 µs. One that takes over minPreemptedTime has waited for a core.
+const minPreemptedTime = 500 * time.Microsecond
 
 // ticketSet holds the tickets over the coins of one part, and the proofs for their target. It needs no lock.
 type ticketSet struct {
@@ -24,6 +28,8 @@ type ticketSet struct {
 	// tickets has at most one element for each issuer. An Observer may retain it.
 	tickets []wire.Ticket
 	shares  channel.Shares
+	// preemptedTime is how long the derivations have waited for a core.
+	preemptedTime time.Duration
 }
 
 func newTicketSet(scheduler *Scheduler, target coin.ServerIndex, details []Coin) *ticketSet {
@@ -66,11 +72,16 @@ var boxScratchPool = sync.Pool{New: func() any { return new(boxScratch) }}
 // deriveCoins sets derived for each coin in turn, and calls visit with its index.
 func (t *ticketSet) deriveCoins(derived *derivedCoin, visit func(index int)) {
 	var seed coin.Seed
+	e := t.scheduler.rpc.Engine
 	for index := range t.details {
 		if index == 0 || t.details[index].Account != t.details[index-1].Account {
 			seed = t.scheduler.holdings.GetSeed(t.details[index].Account)
 		}
+		startedAt := e.Now()
 		engine.DeriveTree(&seed, t.size, t.coins[index], &derived.numbers, &derived.tree)
+		if elapsed := e.Now() - startedAt; elapsed > minPreemptedTime {
+			t.preemptedTime += elapsed
+		}
 		visit(index)
 	}
 }

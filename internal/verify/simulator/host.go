@@ -177,7 +177,8 @@ func (r *hostRun) SelectAccountCoins(firstAccount uint32) group.Selection {
 		held.UnconfirmedServers = 0
 		return true
 	})
-	selected.coins = slices.DeleteFunc(selected.coins, func(held ledger.HeldCoin) bool { return held.Account < firstAccount })
+	isEarlier := func(held ledger.HeldCoin) bool { return held.Account < firstAccount }
+	selected.coins = slices.DeleteFunc(selected.coins, isEarlier)
 	selected.hasOnePage = true
 	return selected
 }
