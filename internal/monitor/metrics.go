@@ -3,6 +3,7 @@ package monitor
 import (
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,14 +66,17 @@ func NewMetrics() *Metrics {
 
 // NewObserver returns the observer through which a Node fills m.
 func (m *Metrics) NewObserver() server.Observer {
-	var peers [coin.MaxServers]prometheus.Observer
+	// A peer's series appears with its first sample, which queries and ticket checks may report at the same time.
+	var getPeerObservers [coin.MaxServers]func() prometheus.Observer
+	for peer := range getPeerObservers {
+		getPeerObservers[peer] = sync.OnceValue(func() prometheus.Observer {
+			return m.peerLatency.WithLabelValues(strconv.Itoa(peer))
+		})
+	}
 	return server.Observer{
 		TicketAge: func(age time.Duration) { m.ticketAge.Observe(age.Seconds()) },
 		PeerLatency: func(peer coin.ServerIndex, latency time.Duration) {
-			if peers[peer] == nil {
-				peers[peer] = m.peerLatency.WithLabelValues(strconv.Itoa(int(peer)))
-			}
-			peers[peer].Observe(latency.Seconds())
+			getPeerObservers[peer]().Observe(latency.Seconds())
 		},
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -199,5 +200,20 @@ func TestSlowSyncThresholdEndsABucket(t *testing.T) {
 	_, body := sendRequest(t, startStatusListeners(t, NewMetrics(), returnReport(Report{State: StateServing})), http.MethodGet, "/metrics")
 	if expected := `sync_duration_seconds_bucket{le="` + string(threshold[1]) + `"}`; !strings.Contains(body, expected) {
 		t.Errorf("/metrics has no %s", expected)
+	}
+}
+
+// Queries and ticket checks report from different goroutines. The race detector checks their first reports.
+func TestConcurrentPeerLatenciesShareOneSeries(t *testing.T) {
+	metrics := NewMetrics()
+	observer := metrics.NewObserver()
+	var reporters sync.WaitGroup
+	for range 2 {
+		reporters.Go(func() { observer.PeerLatency(4, time.Second) })
+	}
+	reporters.Wait()
+	_, body := sendRequest(t, startStatusListeners(t, metrics, returnReport(Report{})), "GET", "/metrics")
+	if expected := `peer_latency_seconds_count{peer="4"} 2`; !strings.Contains(body, expected) {
+		t.Errorf("no sample %s%s", metricPrefix, expected)
 	}
 }
