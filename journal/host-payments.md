@@ -2,7 +2,7 @@
 
 The target is 10,000 payments a second on eight cores, for a million accounts: under 0.7 ms of CPU time for a send and a receive through HTTP. A host took 1.4 to 2.1 ms.
 Every figure here is from a 32-core VM whose other jobs kept its load average at 90 to 260. One SHA-256 took about 110 ns in the profiles, and repeats of one build differed by a third.
-**The target rate was not run:** the servers and the load need about 20 more cores than the 14 that were free.
+The target rate was run later, [on separate machines](hosts-on-machines.md), and is missed by a factor of four.
 
 ## Roofline
 

@@ -101,3 +101,53 @@ The machine was busy, so give it less to do. A shorter tail would gain 1.5 s at 
 6. **Compare commits on the same VMs, and record the target's withheld share.** At a quarter, it takes 0.9 of the 2.3 cores that the storm could have.
 
 Wrong guess: that the wallet machines were the limit, as the report's flag says for runs 2 and 3. That flag follows the worst single machine, and the median one was 44% idle or more.
+
+## With real hosts
+
+`hosted-full` ran twice on [25 four-core servers and two eight-core hosts](hosts-on-machines.md), with eight more machines for the load. Each run healed 2.27 million coins, and failed no payment.
+Run 1 is 4066aed, and passed every check. Run 2 skipped the final audit, and had bf091b8, which is reverted, and huge pages on one host. Cells list runs 1 and 2.
+
+**The hosts set the pace in run 1, and the target in run 2.** The heal took 17.2 and 16.0 s, against a target of 8 s and a limit of about 7.
+
+| | 50% of shards, s | 90%, s | Last, s |
+|---|---|---|---|
+| **Whole job** | | | **17.2, 16.0** |
+| The target serves | | | 3.1, 4.4 |
+| Half of a shard's coins are healed | 8.7, 7.7 | 12.2, 13.2 | 12.2, 13.2 |
+| 99% are | 16.9, 15.7 | 17.0, 15.9 | 17.0, 15.9 |
+| All are | 17.1, 16.0 | 17.2, 16.0 | 17.2, 16.0 |
+
+A shard's accounts are on both hosts, and the benchmark sees neither host's tickets or fixes. The tail was at most 0.2 s, so no machine was late by itself.
+
+| Single requests | p50, ms | p99, ms |
+|---|---|---|
+| Payment before the fault | 47, 32 | 229, 165 |
+| Payment during the heal | 55, 51 | 215, 216 |
+
+The worst 10 s after the fault had a p99 of 226 and 357 ms. The target answered 97 and 84% of payments in time while it healed.
+
+| Phase | Machines | Computing | System calls | Other programs | Disk wait | Withheld | Idle |
+|---|---|---|---|---|---|---|---|
+| Quiet | Host 0 | 24, 25 | 7, 7 | 14, 14 | 2, 2 | 11, 6 | 43, 46 |
+| Start-up | Target | 27, 28 | 16, 15 | 16, 17 | 9, 6 | 21, 23 | 12, 12 |
+| Start-up | Host 0 | 45, 49 | 10, 9 | 12, 12 | 1, 1 | 11, 6 | 22, 22 |
+| Bulk | Target | 26, 33 | 9, 9 | 16, 16 | 1, 1 | 21, 24 | 27, 17 |
+| Bulk | Relays | 6, 6 | 6, 6 | 10, 10 | 2, 2 | 25, 18 | 51, 58 |
+| Bulk | Host 0 | 41, 44 | 8, 8 | 12, 12 | 2, 1 | 10, 12 | 27, 24 |
+| Bulk | Host 1 | 38, 38 | 8, 9 | 9, 13 | 1, 2 | 23, 12 | 21, 27 |
+
+| What was waited for | Measured |
+|---|---|
+| Run 1: the target waited for the hosts | From its third second of serving it mostly had under 15,000 coins queued. Host 0 derived trees on 1.2 cores, of the four that it may use, probably because its window yields to delayed payments. |
+| Run 2: the relays waited for the target | It had about 130,000 coins queued throughout, and they held 260,000 to 790,000. It healed 110,000 to 290,000 a second. |
+
+| Resource | Count | Least time, s |
+|---|---|---|
+| The target's disk | 2.5 GB at up to 1 GB/s | 2.5 |
+| **The target's cores** | 21 core-seconds above the quiet load, which takes 0.9 of the 4 cores | **6.8** |
+| The same, on the cores that were not withheld | 2.3 and 2.0 spare cores | 9.2, 10.4 |
+| A host, likewise | 20 to 25 core-seconds on 3.0 to 3.6 spare cores. About 17 derive the trees, at 15 µs a coin. | 6.6 to 7.0 |
+| The relays, likewise | 59 and 62 core-seconds on 53 and 60 | 1.1, 1.0 |
+
+The target's count includes the benchmark's own reads of the fractured coins; reads of the table had 16% of its profile. With a fifth of its time withheld, 8 s was out of reach on these VMs.
+Both the hosts and the target must get less to do, since either alone needs nearly the whole 8 s. For a host that means not deriving 101 hashes for each coin.
