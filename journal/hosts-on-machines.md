@@ -72,7 +72,7 @@ At 10,000 offered the host completed 2,195 a second, beside about 4,700 refusals
 
 ## Left open
 
-- The quiet p99 is five to eight times the median at every rate. Collections and withheld time are the likely causes, and were not traced.
+- The quiet p99 is four to eight times the median at every sustained rate. Collections and withheld time are the likely causes, and were not traced.
 - Socket readers still handle replies, and accounts share no frame. All work on ballots and replies is a quarter of a payment.
 - Above its capacity a host peaks at 2.1 GB without a memory limit, with the buffers and stacks of its connections. No run set a limit.
 - An overloaded host's payments reach the restored server late: it answered 60% in time at 2,500 a second, and 2 to 11% above that. The cause was not traced.
