@@ -121,6 +121,8 @@ The quiet p99 shows how much. Each row is one run, so the table does not separat
 | All, with the pause also without payments | 2.0 | 27 | 109 | 131 |
 | **All** | 3.9 | 47 | 157 | 191 |
 | **All** | 4.8 | 72 | 166 | 266 |
+| **All** | 3.0 | 22 | 98 | 116 |
+| **All** | 3.0 | 31 | 104 | 143 |
 
 The storm p99 is not within twice the quiet one. The slowest payments now fall into the first 300 ms, in which the restored server starts,
 connects and catches up. The servers then use three of the four cores, and the host, which repairs nothing yet, gets 0.2 to 0.4.
