@@ -65,3 +65,17 @@ At 0.5 times the capacity or less, seeds 21 to 40 met every limit (fc0b079). Wit
 The estimate of the remaining work counts every payment as one on the fast path, which is too little for a fenced one. The limit was left as it is.
 
 Without service times, 320 of 321 fresh seeds from 3,000 on met the settle target at 0c401d3. Seed 3081, with a flapping distant region, took 9.55 s against 8.9: one wallet was silent for 3.3 s after a relay's answer.
+
+## Ten generated workloads on real processes
+
+Seeds 7001 to 7010 ran once each at 9660b2a, on 14 cores of a busy machine, with the audit. All passed their checks, and seven met the settle target.
+The other three wipe a server while links flap. Times are in seconds.
+
+| Seed | Target | 9660b2a | a994f12 | 1549462 |
+|---|---|---|---|---|
+| 7004 | 8.0 | 9.9 | 4.9 | 5.0 |
+| 7006 | 8.7 | 12.6 | 13.5 | not run |
+| 7008 | 8.4 | 16.0 | 5.1 | 5.6 |
+
+In each miss at 9660b2a, the last 1% of the coins took 7 s or more. 1549462 has the fix for seed 4099, but real runs do not repeat, so one run does not show that this was the cause.
+Seed 7004 passes in virtual time.
