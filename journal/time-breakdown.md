@@ -6,6 +6,9 @@ Which machines and which waits make up the heal time of `storm-full`, and why ar
 wallets share cores and a loopback network, and the table of 60 million coins does not fit 25 times. The smallest fleet that answers
 it is the job's own: 25 four-core servers and 28 four-core wallet machines, with an MTU of 1,500.
 
+The repair pipeline, the catch-up and the peer links have been rebuilt since commit fb49450, whose heal the restored server's cores limited.
+Does the heal now meet its target of 6 s, and which resource limits it?
+
 ## Answer
 
 **The restored server's cores are the limit, and everything else waits for it.** The heal took 17.9 to 21.0 s, about three times the limit of 6.4 s.
