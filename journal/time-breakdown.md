@@ -11,99 +11,127 @@ Does the heal now meet its target of 6 s, and which resource limits it?
 
 ## Answer
 
-**The restored server's cores are the limit, and everything else waits for it.** The heal took 17.9 to 21.0 s, about three times the limit of 6.4 s.
-The tail from 90% of the wallet machines to the last was at most 0.5 s.
+**The target of 6 s is missed, and the restored server's cores are still the limit.** The benchmark reported 28.1, 39.8 and 25.3 s, against a limit of 7.1 s.
+By that server's own counter, it had installed 99% of the fixes after 14.9, 30.2 and 21.5 s. In run 1, [the benchmark saw that 10 s late](#the-benchmarks-own-delay).
 
-Commit fb49450 ran three restores on one fleet of AMD EPYC VMs ([commands](../docs/benchmark.md#where-the-time-goes),
-[reports](../benchmarks/reports)). Each healed 2.4 million coins with 1.4 million fixes, passed every check, and failed no payment.
+Commit 11f3a9d ran three restores on one fleet of AMD EPYC VMs ([commands](../docs/benchmark.md#where-the-time-goes)). Run 3 started new processes, and had
+[one changed line](#the-benchmarks-own-delay) in the benchmark. Each run healed 2.4 million coins with 1.4 to 1.5 million fixes, passed every check and the final audit, and failed no payment.
 Cells list runs 1, 2 and 3. Times count from the start of the restored server, the **target**. The other 24 are **relays**.
 
-A user-space tunnel carries every packet on the VM's own cores, and processors differ by up to a factor of 2. The target's host withheld a quarter of its
-CPU time in the storm, against a median of 7 to 10% for the other servers. No other commit ran on these VMs, so these runs show neither a gain nor a regression
-against the 8.4 to 16.8 s of earlier ones. The sampler's and the profiler's own cost is included, and was not measured.
+A user-space tunnel carries every packet on the VM's own cores, and processors differ by up to a factor of 2. The sampler also read the servers' counters of requests and events.
+Its cost and the profiler's are included, and were not measured.
+
+| CPU time that the hosts withheld during the heal, % | Median | Highest |
+|---|---|---|
+| The target | 17, 28, 9 | |
+| Relays | 13, 9, 14 | 59, 60, 43 |
+| Wallet machines | 9, 8, 12 | 50, 38, 61 |
+
+[Commit fb49450](#before-the-rebuild) took 17.9 to 21.0 s on other VMs, with a similar share withheld. The two did not run on the same VMs.
+**These runs show no gain from the rebuild, and do not exclude a regression:** each reported time is longer, and the tail grew from at most 1.5 s to between 3.3 and 9.6 s.
 
 ## The table
 
 | | 50% of machines, s | 90%, s | Last, s |
 |---|---|---|---|
-| **Whole job** (limit 6.4 s) | | | **19.0, 21.0, 17.9** |
-| The target has loaded its table | | | 2.1, 5.3, 3.5 |
-| The target serves | | | 3.4, 6.4, 4.5 |
-| A relay has sent 99% of its grants | 16.8, 18.5, 14.8 | 17.8, 19.3, 15.9 | 18.1, 19.8, 17.6 |
-| A wallet machine has 99% of its tickets | 17.7, 18.7, 15.3 | 17.8, 18.7, 15.4 | 17.8, 20.1, 15.5 |
-| It has healed half of its coins | 12.5, 14.5, 10.7 | 12.7, 14.7, 10.9 | 12.7, 15.3, 11.0 |
-| It has healed 99% | 18.6, 20.4, 16.4 | 18.6, 20.4, 16.4 | 18.6, 20.7, 16.5 |
-| It has healed all | 18.9, 20.5, 16.5 | 19.0, 20.5, 17.5 | 19.0, 21.0, 17.9 |
+| **Whole job** (limit 7.1 s) | | | **28.1, 39.8, 25.3** |
+| The target has loaded its table | | | 2.7, 4.2, 2.4 |
+| The target serves | | | 3.9, 5.7, 3.3 |
+| A relay has sent 99% of its notices | 11.6, 28.4, 19.0 | 12.6, 30.2, 19.7 | 21.6, 39.7, 20.5 |
+| The target has installed half of the fixes, by its counter | | | 9.9, 22.4, 13.5 |
+| It has installed 99% | | | 14.9, 30.2, 21.5 |
+| A wallet machine is seen to have healed half of its coins | 14.9, 23.0, 13.7 | 15.1, 23.6, 14.1 | 15.3, 24.0, 14.5 |
+| 99% | 24.6, 30.2, 21.4 | 24.9, 30.3, 21.5 | 24.9, 30.3, 23.4 |
+| All | 24.7, 39.6, 21.5 | 27.7, 39.7, 21.6 | 28.1, 39.8, 25.3 |
+| The wallets have all confirmations | | | 43.4, 63.9, 46.1 |
+
+The counter is `fixes_total{result="pass"}`, which also counts repeated fixes. Its total was 2, 7 and 3% above the fractured coins.
 
 | Single requests | Typical (p50), ms | Slowest 1% (p99), ms |
 |---|---|---|
-| Payment before the fault | 8, 8, 7 | 47, 94, 89 |
-| Payment during the heal | 13, 11, 13 | 47, 169, 157 |
-| Request for tickets | 43, 38, 39 | 639, 237, 294 |
-| Fix, until the target's result | 2,922, 2,918, 3,043 | 7,476, 7,387, 5,515 |
+| Payment before the fault | 10, 10, 12 | 78, 60, 170 |
+| Payment during the heal | 13, 12, 16 | 110, 83, 293 |
+| Request for tickets, where none were pushed | 69, 70, 93 | 1,432, 28,461, 2,088 |
+| Fix, until its result, which may wait for the next poll | 8,141, 19,046, 10,476 | 29,121, 31,881, 24,813 |
 
-The worst 10 s after the fault had a payment p99 of 111, 275 and 263 ms, over twice the quiet one. In run 1 that was after the heal, for a cause that is not traced.
-While it healed, the target answered 90, 95 and 96% of payments in time, and misses its target of 99%.
+The worst 10 s after the fault had a payment p99 of 134, 174 and 346 ms. That is 1.7, **2.9** and **2.03** times the quiet one, and the target is 2.
+While it healed, the target answered 98, 84 and 94% of payments in time, and misses its target of 99%.
 
-Shares of core time in percent, from `/proc` every 250 ms. The bulk ends when 90% of the wallet machines have healed 99%.
+Shares of core time in percent, from `/proc` every 250 ms. The bulk ends when the target has installed 99%.
 
 | Phase | Machines | Computing | Sending: system calls | Sending: other programs | Disk wait | Withheld | Idle |
 |---|---|---|---|---|---|---|---|
-| Quiet | Relays | 8, 8, 8 | 11, 12, 11 | 24, 25, 23 | 3, 3, 3 | 18, 13, 15 | 37, 40, 41 |
-| Quiet | Wallets | 8, 8, 8 | 7, 6, 6 | 16, 17, 15 | 1, 1, 1 | 10, 13, 10 | 59, 55, 60 |
-| Start-up | Target | 23, 19, 19 | 17, 17, 19 | 35, 22, 26 | 3, 3, 3 | 9, 31, 22 | **13, 9, 11** |
-| Start-up | Relays | 15, 12, 13 | 11, 12, 11 | 29, 29, 29 | 1, 2, 2 | 13, 10, 10 | 31, 35, 35 |
-| Start-up | Wallets | 20, 15, 18 | 10, 8, 8 | 24, 21, 22 | 1, 1, 1 | 9, 10, 11 | 37, 45, 41 |
-| Bulk | Target | 27, 31, 32 | 14, 11, 11 | 25, 25, 25 | 1, 0, 0 | 25, 23, 21 | **9, 9, 11** |
-| Bulk | Relays | 10, 11, 11 | 12, 12, 12 | 28, 29, 28 | 2, 2, 2 | 14, 10, 14 | 33, 36, 34 |
-| Bulk | Wallets | 16, 16, 17 | 9, 8, 8 | 22, 22, 22 | 1, 1, 1 | 7, 10, 12 | 46, 43, 40 |
+| Quiet | Relays | 8, 8, 8 | 10, 10, 11 | 23, 22, 24 | 3, 3, 3 | 19, 22, 15 | 37, 36, 40 |
+| Quiet | Wallets | 7, 8, 7 | 7, 7, 7 | 12, 13, 12 | 2, 2, 2 | 16, 15, 17 | 56, 56, 55 |
+| Start-up | Target | 25, 22, 26 | 16, 15, 15 | 29, 21, 32 | 5, 4, 5 | 10, 26, 7 | **15, 12, 15** |
+| Start-up | Relays | 15, 13, 17 | 13, 11, 12 | 27, 26, 28 | 2, 2, 2 | 17, 17, 13 | 27, 31, 29 |
+| Start-up | Wallets | 19, 16, 20 | 10, 8, 11 | 20, 20, 20 | 1, 2, 1 | 14, 14, 17 | 36, 40, 32 |
+| Bulk | Target | 38, 28, 35 | 10, 10, 10 | 29, 22, 29 | 1, 1, 1 | 8, 26, 8 | **14, 14, 18** |
+| Bulk | Relays | 12, 11, 11 | 12, 11, 11 | 27, 28, 25 | 2, 2, 2 | 16, 14, 18 | 32, 35, 33 |
+| Bulk | Wallets | 17, 16, 17 | 10, 9, 10 | 20, 21, 19 | 1, 1, 2 | 14, 11, 18 | 39, 41, 36 |
 
 Computing is the benchmark's user time. Its system calls also include file reads and syncs. Other programs are the rest of the busy time: the tunnel,
-the VM's agent, kernel threads and the sampler. The target's disk was busy for 35 to 50% of the start-up, and 13% of the bulk.
+the VM's agent, kernel threads and the sampler. The target's disk was busy for half of the start-up, and 10 to 19% of the bulk.
 
 | What was waited for | Measured |
 |---|---|
-| Wallets waited for a grant | About a million at once. From the moment the target served, that number hardly fell for 3 to 6 s. |
-| Relays waited for the target | They held fixes of 830,000 to 860,000 coins when it began to serve, and mostly 250,000 to 600,000 later. That is the 3 s of a fix. |
-| The target waited for a core | It had about 100,000 coins queued throughout the bulk, and healed 80,000 to 250,000 a second. |
+| Wallets waited for a notice | About a million at once. From the moment the target served, that number hardly fell for 2, 12 and 4 s. |
+| Relays waited for the target | They held fixes of about 850,000 coins when it began to serve. It had installed only 37,000, 50,000 and 16,000 by then. |
+| The target waited for a core | It had about 100,000 coins queued, and installed 226,000, 143,000 and 132,000 a second. |
+| In run 2, the target also pulled few fixes | From 6 to 18 s, 38% of its time was withheld. It had 8,000 coins queued, installed 57,000 a second, and served 12,000 polls a second, against 4,000 in run 1. Its allowance had probably shrunk, which was not sampled. |
 
 | Why the last were last | Cause |
 |---|---|
-| Run 1 | Waiting for the target: all wallet machines ended within 0.1 s. The last three relays had 46 to 52% withheld, against a median of 7%. |
-| Run 2 | A slower machine: one wallet machine had 59% withheld, lagged by up to 3 s, and ended 0.5 s late. |
-| Run 3 | Probably a slower machine: 15 coins healed in the last second, while a relay with 52% withheld was still granting. The coins were not traced to it. |
+| Run 1 | Not traced: 6 coins healed 3 s after the rest. Just before, about 1,400 notices lapsed at a relay with 58% withheld. |
+| Run 2 | A slower machine with more work: a relay with 61% withheld had 106,000 waiting wallets, twice the median, and sent notices until 39.7 s. About 1,100 coins healed after 33 s. They were not traced to it. |
+| Run 3 | A slower machine: one wallet machine had 59% withheld, lagged by up to 4.2 s, and ended 3.7 s late. |
 
-No late machine had more work: their coins or waiting wallets were within 1% of the median. No fault other than the restore occurred.
+No fault other than the restore occurred. The heal time leaves out 11,241, 26,550 and 4,285 other fractures, which healed in at most 24, 35 and 20 s.
+Commit fb49450 had at most 79. The benchmark now [counts dropped votes](overload-ends-by-itself.md) among them, and the increase was not traced.
+
+## The benchmark's own delay
+
+In run 1 the target had no queue from 15 s on. The benchmark went on seeing 80,000 coins heal each second, and then 393,000 in the second after 24 s.
+
+A relay defers a fix's result until the wallet's next poll, so the benchmark reads the coins from the target. `InspectFractures` skips those reads while the wallets see more than
+40,000 coins fixed a second. At full size the polls alone deliver twice that, and at a tenth of the size they do not. That rule is the probable cause.
+
+Run 3 removed the rule. The benchmark then saw 99% within 0.1 s of the target's counter, but so it did in run 2, which had the rule.
+The reads also load the target: it spent 13 µs of user time for each fix, against 9 in run 1, with the same share withheld. Sending replies had 19% of its profile, against 8%.
+So the change was not kept. A measure that neither lags nor loads the target would take the install times from the target itself, and leave their verification to the audit.
 
 ## The limit
 
 | Resource | Count | Least time, s |
 |---|---|---|
-| The target's disk | 2.5 GB at 1.2 GB/s, which direct reads reached after the runs | 2.1 |
-| **The target's cores** | 3.7 core-seconds to load and compare (run 1's profile), and 11.1 of user time above the quiet load for the fixes. Payments and polls take 1.7 of the 4 cores. | **6.4** |
-| The same, as measured: all work above the quiet load, on the cores that were not withheld | 19, 28, 25 core-seconds on 1.4, 1.8, 2.0 cores | 13.3, 15.8, 12.5 |
-| The wallet machines, likewise | 335, 298, 322 on about 64 | 5.0, 4.7, 5.0 |
-| The relays, likewise | 148, 156, 148 on about 41 | 3.8, 3.7, 3.5 |
+| The target's disk | 2.5 GB at 1.8 GB/s, which four direct reads of new files reached after the runs | 1.4 |
+| **The target's cores** | In run 1, 3.5 core-seconds to load and compare, by its profile, and 12.7 of user time above the quiet load for the fixes. Payments and polls take 1.7 of the 4 cores. | **7.1** |
+| The same, as measured: all work above the quiet load, on the cores that were not withheld | 19, 22, 25 core-seconds on 1.9, 1.3, 1.9 cores | 9.8, 16.5, 13.0 |
+| The wallet machines, likewise | 335, 597, 469 on about 64 | 5.1, 9.1, 7.6 |
+| The relays, likewise | 153, 291, 132 on about 41 | 3.8, 6.7, 3.4 |
 
-The limit takes today's computation, 8 µs a fix, and assumes that the load overlaps the installs, that the storm's packets are free, and that no time is withheld.
-With less computation only the disk's 2.1 s remains. The measured rows subtract a quiet load that varies with the withheld time, so they are rough.
+The limit takes today's computation, 9 µs a fix, and assumes that the load overlaps the installs, that the storm's packets are free, and that no time is withheld.
+**It is above the target of 6 s,** so no scheduling meets that target on these VMs. The measured rows subtract a quiet load that varies with the withheld time, so they are rough.
 
 ## What follows
 
-The machine was busy, so give it less to do. A shorter tail would gain 1.5 s at most.
+1. **Take other work off the target.** Its quiet load is still 1.7 of its 4 cores, and four fifths of that is system calls and other programs.
+2. **Cut the cost of a fix there.** Even the limit reaches 6 s only at 7 µs. [Tuning cannot gain much](fix-cpu-time.md), so that takes a new construction, or more coins in a fix.
+3. **Move a slow relay's wallets to their backups.** In runs 1 and 2, one relay sent its notices 9 s after nine in ten had finished.
+4. **Trace the target's slow 12 s in run 2,** with its allowance among the metrics.
+5. **Correct the measurement, and then run both commits on the same VMs.** Until then a full-size `heal_seconds` is an upper bound.
 
-1. **Take other work off the target.** It has 1.4 to 2 spare cores of 4. Four fifths of a server's quiet load is system calls and other programs, and it gets
-   6,600 polls a second. Separate relays, fewer idle packets, and a target that takes no subscriptions while it heals each free cores where they count.
-2. **Cut the cost of a fix there.** At 3 µs in place of 8, the limit falls from 6.4 to 3.4 s. In run 1's profile system calls have 17%, copying and clearing memory 16%, and SHA-256 8%.
-   Verifying and installing have only 10 and 9%, so the path around them matters as much.
-3. **Overlapping the load with the installs gains little by itself on four cores.** The target is only 9 to 13% idle during its start-up.
-   It pays once 1 and 2 are done, and on a slow volume.
-4. **Two datagrams for a fix come next, not first, with 28 wallet machines.** Relays and wallet machines were a third or more idle, and the target gets its fixes in batches anyway.
-   But their least times of 3.5 to 5 s leave no room for a heal in 6 s, and with [hundreds of machines](many-machines.md) the datagrams are the limit already.
-5. **Payments must go first at the target,** which misses 4 to 10% of them. A host that sends one fix for many accounts would also remove most of the cost of each fix.
-6. **Compare commits on the same VMs, and record the target's withheld share.** At a quarter, it takes 0.9 of the 2.3 cores that the storm could have.
+[Fixes during the catch-up](early-fixes.md) installed at most 2% of the coins before the target served, since it was only 12 to 15% idle then.
+The report's flag again names the wallet processes as the limit. It follows the worst single machine, and the median one was a third idle or more.
 
-Wrong guess: that the wallet machines were the limit, as the report's flag says for runs 2 and 3. That flag follows the worst single machine, and the median one was 44% idle or more.
+## Before the rebuild
+
+Commit fb49450 healed in 19.0, 21.0 and 17.9 s, and 99% in 18.6, 20.4 and 16.4 s ([reports](../benchmarks/reports)). Its worst payment p99 was 111, 275 and 263 ms, against a quiet 47, 94 and 89.
+The target served after 3.4, 6.4 and 4.5 s, when the relays held about 850,000 coins. In the bulk it was 9 to 11% idle, with 21 to 25% withheld.
+A fix took 8 µs there, which gave a limit of 6.4 s, and the storm took 19, 28 and 25 core-seconds in all.
+
+That table led to the rebuild: fewer idle packets, a cheaper fix, installs during the load, and two datagrams for a repair.
+The datagrams of a whole run fell from between 67 and 69 million to between 56 and 61. The target's quiet load and its time for a fix did not fall.
 
 ## With real hosts
 
