@@ -101,3 +101,11 @@ The next unanswered keepalive closed that connection after 5 s. A wallet without
 One run afterwards healed in 2.17 s. It was on an overloaded host, and two others timed out there. A declined notice on TCP still gets no reply.
 
 The wallets' queueing now has only the limit of a single server, since payments do not wait behind it. `storm-tenth` went from 3.56 s to 1.56 s, and its storm p99 from 53 to 45 ms, in one run each.
+
+## Wallets still starve behind a slow issuer
+
+`slow-issuer-starves-repair` passed when it was added, and then failed in 6 of 9 runs. Usually one or two of the four wallets had repaired nothing after 60 s, and finished within a second once the syncs were fast. One took 47 s more.
+
+**Wrong guess, or not the whole cause:** a reply of the slow issuer can wait for two syncs, which is 3 s, and a final collection and a ticket check both end after a fixed 3 s.
+With twice the announced sync delay added to both, two of four runs still did not finish in time, and the unchanged code passed once with syncs of 2 s. That change was not kept.
+Not yet examined: a wallet whose relay is the slow server, and the timeouts of a part.
