@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"slices"
 
-	"example.com/lodestone/internal/treefile"
+	"example.com/lodestone/internal/rowstore"
 )
 
 const (
@@ -52,7 +52,7 @@ func (d *Database) commit(batches []batch) error {
 	}
 	var updates []accountUpdate
 	err := d.file.update(func(t transaction) error {
-		err := t.rows.RunInParallel(len(batches), workerCount, func(rows *treefile.Transaction, index int) error {
+		err := t.rows.RunInParallel(len(batches), workerCount, func(rows rowstore.Rows, index int) error {
 			return batches[index].store.writeIsolated(transaction{rows, t.keys}, batches[index].changes)
 		})
 		if err != nil || !d.IsHost {

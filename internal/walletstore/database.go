@@ -151,7 +151,7 @@ func (d *Database) Close() error {
 	d.releaseHints()
 	d.mutex.Unlock()
 	d.workers.Wait()
-	return errors.Join(d.err, d.file.tree.Close(), d.lock.Close())
+	return errors.Join(d.err, d.file.backend.Close(), d.lock.Close())
 }
 
 // schedule makes the writer commit the queue of store. The caller holds mutex.

@@ -27,7 +27,7 @@ func importBackup(ctx context.Context, config *Config, fileName string, backup *
 // buildImport returns a function that fills an empty tree with the content of backup, and then calls finish.
 func buildImport(ctx context.Context, backup *Backup, finish func(*importer) error) func(*treefile.File) error {
 	return func(tree *treefile.File) error {
-		i := &importer{file: &file{tree, deriveFileKeys(&backup.Seed)}, backup: backup, names: map[string]bool{}}
+		i := &importer{file: newTreeFile(tree, &backup.Seed), backup: backup, names: map[string]bool{}}
 		if backup.IsRestore {
 			i.gap = buildReplacementGap()
 		}

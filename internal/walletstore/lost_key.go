@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client/operation"
+	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/treefile"
 )
 
@@ -37,10 +38,10 @@ func (s *Store) tagKeyChange(t transaction, operation, previous *Operation) {
 		return
 	}
 	if previous != nil && previous.HasCallerKey() {
-		t.rows.AddTag(buildReleaseTag(s.computeKeyTag(previous.Key)))
+		rowstore.AddTag(t.rows, buildReleaseTag(s.computeKeyTag(previous.Key)))
 	}
 	if operation.HasCallerKey() {
-		t.rows.AddTag(s.computeKeyTag(operation.Key))
+		rowstore.AddTag(t.rows, s.computeKeyTag(operation.Key))
 	}
 }
 
@@ -84,7 +85,7 @@ func (d *Database) refuseKeysOfUnnamedWallets() error {
 	if d.Catalog.GetUnnamedDamage() == nil {
 		return nil
 	}
-	loggedTags, err := d.file.tree.ListTags()
+	loggedTags, err := d.file.listTags()
 	if err != nil {
 		return convertTreeError(err)
 	}

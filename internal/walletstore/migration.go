@@ -13,6 +13,7 @@ import (
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/migrate/walletformat"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/treefile"
 )
 
@@ -42,7 +43,7 @@ func migrateAndOpenFile(ctx context.Context, config *Config, key Key) (*file, er
 		return nil, err
 	}
 	err = opened.tree.Upgrade(func(rows *treefile.Transaction) error {
-		err := transaction{rows, opened.keys}.upgradeWallets(directory.Reader)
+		err := transaction{rowstore.TreeRows{Transaction: rows}, opened.keys}.upgradeWallets(directory.Reader)
 		if err != nil {
 			return err
 		}

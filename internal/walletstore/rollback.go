@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 )
@@ -53,7 +54,7 @@ func (d *Database) handleRollback() error {
 	d.mayLackWallets.Store(d.IsHost && !errors.Is(err, fs.ErrNotExist))
 	err = d.file.tree.OpenCommitLog(d.config.FS, func(rows *treefile.Transaction, lostTags treefile.TagCounts) error {
 		// A backfill gives a key the count of a later commit than its own.
-		storedTags, err := d.listStoredKeyTags(rows, 0)
+		storedTags, err := d.listStoredKeyTags(rowstore.TreeRows{Transaction: rows}, 0)
 		if err != nil {
 			return err
 		}

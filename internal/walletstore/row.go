@@ -16,7 +16,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/treefile"
+	"example.com/lodestone/internal/rowstore"
 )
 
 // walletNumber identifies a wallet within one database. Wallets are numbered from 0 without gaps.
@@ -107,7 +107,7 @@ func unseal(aead cipher.AEAD, sealed, additionalData []byte) (plaintext []byte, 
 
 // transaction reads and writes sealed rows.
 type transaction struct {
-	rows *treefile.Transaction
+	rows rowstore.Rows
 	keys *fileKeys
 }
 

@@ -8,12 +8,13 @@ import (
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/rowstore"
 )
 
 // salvageRows returns, by row ID, the authentic rows from start up to end, also those of damaged pages.
 func salvageRows[Row any](t transaction, start, end []byte, decode func(*decoder) Row) (rows map[uint64]Row, isDamaged bool, err error) {
 	rows = map[uint64]Row{}
-	isDamaged, err = t.rows.Salvage(start, end, func(key, value []byte, isVerified bool) {
+	isDamaged, err = rowstore.Salvage(t.rows, start, end, func(key, value []byte, isVerified bool) {
 		var row Row
 		if t.keys.decodeRow(key, value, func(input *decoder) { row = decode(input) }) != nil {
 			return
@@ -101,7 +102,7 @@ func (s *Store) salvage() (*content, error) {
 		return nil, err
 	}
 	// The log is read first, so that each of its tags is of a commit that the view includes.
-	loggedTags, logErr := s.database.file.tree.ListTags()
+	loggedTags, logErr := s.database.file.listTags()
 	var salvaged content
 	var ledgerRows [][]client.Entry
 	var isLedgerDamaged, isHistoryDamaged bool

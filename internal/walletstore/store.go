@@ -10,6 +10,7 @@ import (
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/rowstore"
 )
 
 // Identity describes a wallet. That of a Store never changes.
@@ -242,7 +243,7 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 
 // writeContent writes the rows of a new wallet, except for its header.
 func (s *Store) writeContent(t transaction, initial *content) error {
-	if err := t.rows.StartPartition(buildTablePrefix(s.number, tableHeader), nil); err != nil {
+	if err := rowstore.StartPartition(t.rows, buildTablePrefix(s.number, tableHeader), nil); err != nil {
 		return err
 	}
 	if err := s.database.registerSalvagedStores(t); err != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/treefile"
 )
 
@@ -12,7 +13,7 @@ import (
 // so that a salvage can name every key that it drops. That includes the lost keys, so that a restore from this log refuses them too.
 func (d *Database) backfillCommitLog() error {
 	return convertTreeError(d.file.tree.BackfillTags(func(rows *treefile.Transaction, since time.Time, logged treefile.TagCounts) ([]treefile.Tag, error) {
-		tags, err := d.listStoredKeyTags(rows, uint64(max(since.UnixMicro(), 0)))
+		tags, err := d.listStoredKeyTags(rowstore.TreeRows{Transaction: rows}, uint64(max(since.UnixMicro(), 0)))
 		tags = slices.DeleteFunc(tags, func(tag treefile.Tag) bool { return logged[tag] > logged[buildReleaseTag(tag)] })
 		// A lost tag may be that of a release, which must not get a later count than its key.
 		lostTags := slices.DeleteFunc(d.listLostKeys(), func(tag treefile.Tag) bool { return logged[tag] > 0 || logged[buildReleaseTag(tag)] > 0 })
@@ -22,7 +23,7 @@ func (d *Database) backfillCommitLog() error {
 
 // listStoredKeyTags returns the tags of the keys of the readable sends and mints with IDs from minID on.
 // It omits the wallets that have a replacement.
-func (d *Database) listStoredKeyTags(rows *treefile.Transaction, minID uint64) (tags []treefile.Tag, err error) {
+func (d *Database) listStoredKeyTags(rows rowstore.Rows, minID uint64) (tags []treefile.Tag, err error) {
 	t, isListed := transaction{rows, d.file.keys}, map[coin.Seed]bool{}
 	isIdle, err := t.findIdleWallets(minID)
 	for count := walletNumber(rows.Sequence()); count > 0 && err == nil; count-- {
@@ -39,7 +40,7 @@ func (d *Database) listStoredKeyTags(rows *treefile.Transaction, minID uint64) (
 		}
 		isListed[store.Seed] = true
 		start, end := buildRowKey(store.number, tableOperation, minID), buildTablePrefix(store.number, tableOperation+1)
-		_, err = rows.Salvage(start, end, func(key, value []byte, _ bool) {
+		_, err = rowstore.Salvage(rows, start, end, func(key, value []byte, _ bool) {
 			if operation, err := t.decodeOperationRow(key, value); err == nil && operation.IsSendOrMint() && operation.HasCallerKey() {
 				tags = append(tags, store.computeKeyTag(operation.Key))
 			}
