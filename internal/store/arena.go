@@ -3,62 +3,73 @@ package store
 import (
 	"sync"
 	"unsafe"
-
-	"example.com/lodestone/internal/protocol/coin"
 )
 
 const (
-	// chunkSize is a whole number of 2 MiB huge pages.
-	chunkSize       = 32 << 20
-	chunkBlockCount = chunkSize / unsafe.Sizeof(blockArrays{})
+	cacheLineSize, hugePageSize = 64, 2 << 20
+	// chunkSize is a whole number of huge pages, which 14 loaded segments fill.
+	chunkSize = 40 << 20
+	// pageSize is the alignment that a direct read needs.
+	pageSize = 4096
+	// maxHeapBytes is how much an arena allocates on the Go heap, so that a small table stays small.
+	maxHeapBytes = 6 << 20
 )
 
-// heapBlockCount is the number of blocks that a table allocates one at a time, so that a small table stays small.
-const heapBlockCount = 32
-
-// blockArrays is the memory of a full block. It holds no pointer.
-type blockArrays struct {
-	generations [BlockSize]coin.Generation
-	tags        [BlockSize]coin.Tag
-	numbers     [BlockSize]coin.AuthenticityNumber
-	flags       [BlockSize / wordBits]flagWords
-}
-
-// arena allocates the arrays of full blocks. They are valid while the arena is
-// reachable. It is safe for concurrent use.
+// arena allocates memory that holds no pointer, and is valid while the arena is reachable.
+// It is safe for concurrent use.
 type arena struct {
 	mutex          sync.Mutex
-	allocatedCount int
-	unused         []blockArrays
+	allocatedBytes int
+	unused         []byte
 }
 
-// allocate returns zeroed arrays. A nil arena allocates on the Go heap.
-func (a *arena) allocate() *blockArrays {
+// allocateBytes returns size zeros, at most chunkSize. Outside the Go heap, their address is a multiple of alignment,
+// a power of two of at most pageSize, and the faults of huge pages are taken. A nil arena allocates on the Go heap.
+func (a *arena) allocateBytes(size, alignment int) []byte {
+	memory := a.takeMapped(size, alignment)
+	if memory == nil {
+		return make([]byte, size)
+	}
+	// A first read would map a shared page of zeros, and the next write would fault again.
+	for offset := 0; offset < size; offset += hugePageSize {
+		memory[offset] = 0
+	}
+	memory[size-1] = 0
+	return memory
+}
+
+// takeMapped returns part of a chunk, or nil if the allocation belongs on the Go heap.
+func (a *arena) takeMapped(size, alignment int) (memory []byte) {
 	if a == nil {
-		return new(blockArrays)
+		return nil
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.allocatedCount++; a.allocatedCount <= heapBlockCount {
-		return new(blockArrays)
+	a.allocatedBytes += size
+	if a.allocatedBytes <= maxHeapBytes {
+		return nil
 	}
-	if len(a.unused) == 0 {
+	a.unused = alignStart(a.unused, alignment)
+	if len(a.unused) < size {
 		a.unused = a.allocateChunk()
 	}
-	arrays := &a.unused[0]
-	a.unused = a.unused[1:]
-	return arrays
+	memory, a.unused = a.unused[:size:size], a.unused[size:]
+	return memory
 }
 
-// allocateMapped is allocate with the page faults of huge pages already taken.
-func (a *arena) allocateMapped() *blockArrays {
-	arrays := a.allocate()
-	// A first read would map a shared page of zeros, and the next write would fault again.
-	arrays.generations[0], arrays.flags[len(arrays.flags)-1].hasNumber = 0, 0
-	return arrays
+// alignStart returns memory from its first address that is a multiple of alignment.
+func alignStart(memory []byte, alignment int) []byte {
+	skippedBytes := int(-uintptr(unsafe.Pointer(unsafe.SliceData(memory))) & uintptr(alignment-1))
+	return memory[min(skippedBytes, len(memory)):]
 }
 
-// allocateBytes returns the memory of one allocation, for another use than a block.
-func (a *arena) allocateBytes() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(a.allocate())), unsafe.Sizeof(blockArrays{}))
+// allocateArray returns a zero T that starts at a cache line.
+func allocateArray[T stateArrays | tagArray | numberArray](a *arena) *T {
+	var array *T
+	return viewArray[T](a.allocateBytes(int(unsafe.Sizeof(*array)), cacheLineSize))
+}
+
+// viewArray returns memory, which has the size and the alignment of a T, as a T. It returns nil for nil.
+func viewArray[T stateArrays | tagArray | numberArray](memory []byte) *T {
+	return (*T)(unsafe.Pointer(unsafe.SliceData(memory)))
 }

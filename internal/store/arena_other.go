@@ -2,4 +2,4 @@
 
 package store
 
-func (*arena) allocateChunk() []blockArrays { return make([]blockArrays, chunkBlockCount) }
+func (*arena) allocateChunk() []byte { return make([]byte, chunkSize) }

@@ -42,7 +42,7 @@ func getEnvelopeChecksum(content []byte) uint32 {
 func parseEnvelope(content []byte, magic string) (decoder, error) {
 	bodyStart, bodyEnd := len(magic)+4, len(content)-checksumSize
 	if bodyEnd < bodyStart || string(content[:len(magic)]) != magic ||
-		crc32.Checksum(content[:bodyEnd], castagnoli) != getEnvelopeChecksum(content) {
+		computeUncachedChecksum(content[:bodyEnd]) != getEnvelopeChecksum(content) {
 		return decoder{}, fmt.Errorf("%w: checksum mismatch", ErrDamaged)
 	}
 	version := binary.LittleEndian.Uint32(content[len(magic):])

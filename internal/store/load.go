@@ -41,6 +41,8 @@ type segmentLoad struct {
 	target *segment
 	// reference is nil if the segment has no file, or once the file has been read.
 	reference *segmentReference
+	// fileMemory is nil, or will hold the file's content for as long as the segment exists.
+	fileMemory []byte
 	// entryChunks holds the log entries that are not applied yet.
 	entryChunks [][]byte
 	// fileEnd is the mark that covers every change in the file.
@@ -112,7 +114,9 @@ func (l *loader) startReserving() (stop func()) {
 	group.Go(func() {
 		_ = runParallel(len(arenas), len(loads), func(worker, index int) error {
 			if load := loads[index]; load != nil {
-				load.reserveBlocks(&arenas[worker])
+				// The file's read reports any error.
+				size, _ := readFileSize(l.store.options.FS, l.store.options.getSegmentPath(index))
+				load.reserveFileMemory(size, &arenas[worker])
 			}
 			return ctx.Err()
 		})
@@ -186,12 +190,10 @@ func (s *segmentLoad) finish(allocator *arena) {
 	})
 }
 
-// reserveBlocks allocates as many blocks as the segment's file can fill. The file's read reports any error.
-func (s *segmentLoad) reserveBlocks(allocator *arena) {
-	options := &s.loader.store.options
-	size, _ := readFileSize(options.FS, options.getSegmentPath(s.index))
-	for index := range min(size/(BlockSize*bytesPerCoin), segmentBlockCount) {
-		s.target.arrays[index].Store(allocator.allocateMapped())
+// reserveFileMemory sets fileMemory if a file of size bytes is worth retaining.
+func (s *segmentLoad) reserveFileMemory(size int64, allocator *arena) {
+	if s.fileMemory == nil && size >= minRetainedFileSize && size <= maxRetainedFileSize {
+		s.fileMemory = allocator.allocateBytes((int(size)+pageSize-1)&^(pageSize-1), pageSize)
 	}
 }
 
@@ -231,15 +233,20 @@ func (s *segmentLoad) readFile(path string, allocator *arena) error {
 	if err != nil {
 		return err
 	}
-	content, _ := l.fileBuffers.Get().(*[]byte)
-	defer l.fileBuffers.Put(content)
+	size, _ := file.Size() // ReadOnce reports any error.
+	s.reserveFileMemory(size, allocator)
+	content, isRetained := &s.fileMemory, s.fileMemory != nil
+	if !isRetained {
+		content, _ = l.fileBuffers.Get().(*[]byte)
+		defer l.fileBuffers.Put(content)
+	}
 	if *content, err = file.ReadOnce(*content); err == nil && !l.isReadOnly {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	if s.fileEnd, err = s.target.parseFile(*content, s.index, allocator); err != nil {
+	if s.fileEnd, err = s.target.parseFile(*content, isRetained, s.index, allocator); err != nil {
 		return err
 	}
 	if s.fileEnd.position <= l.manifest.start.position && s.target.fileChecksum != s.reference.checksum {

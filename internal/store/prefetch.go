@@ -1,7 +1,9 @@
 package store
 
 import (
+	"hash/crc32"
 	"runtime"
+	"slices"
 
 	"example.com/lodestone/internal/protocol/coin"
 )
@@ -48,6 +50,21 @@ func (s *segment) prefetchEntries(entries []byte) {
 		sum += s.findLargeCell(parseEntryID(entries)).loadAllLines()
 	}
 	runtime.KeepAlive(sum)
+}
+
+// computeUncachedChecksum returns the CRC-32C of content, which is not in the cache. Package crc32
+// alternates between three short runs, which the processor's prefetcher does not follow.
+func computeUncachedChecksum(content []byte) (checksum uint32) {
+	const partSize = 63 << 10
+	var sum byte
+	for part := range slices.Chunk(content, partSize) {
+		for offset := 0; offset < len(part); offset += cacheLineSize {
+			sum += part[offset]
+		}
+		checksum = crc32.Update(checksum, castagnoli, part)
+	}
+	runtime.KeepAlive(sum)
+	return checksum
 }
 
 //go:norace

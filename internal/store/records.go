@@ -113,6 +113,7 @@ func (s *Store) AdoptRecords(index int, offsets []uint16, source *Records) {
 		flags.hasNumber &^= mask
 		generation, tag := source.Generations[offset], &source.Tags[offset]
 		s.counts.GenerationSum += int64(generation) - int64(target.generations[offset])
+		target.summary.replace(int(offset), target.generations[offset], generation)
 		target.generations[offset], target.tags[offset], target.numbers[offset] = generation, *tag, coin.AuthenticityNumber{}
 		buffer = appendAdoptionEntry(buffer, firstID+coin.ID(offset), generation, tag)
 	}

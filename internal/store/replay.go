@@ -124,7 +124,7 @@ func (a *chunkAllocator) grow() {
 	if a.memory == nil {
 		a.memory = new(arena)
 	}
-	for memory := a.memory.allocateBytes(); len(memory) >= entryChunkSize; memory = memory[entryChunkSize:] {
+	for memory := a.memory.allocateBytes(heapChunkCount*entryChunkSize, entryChunkSize); len(memory) >= entryChunkSize; memory = memory[entryChunkSize:] {
 		a.chunks = append(a.chunks, memory[:0:entryChunkSize])
 	}
 }

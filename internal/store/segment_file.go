@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -12,7 +13,12 @@ import (
 	"example.com/lodestone/internal/vfs"
 )
 
-const segmentMagic = "LODE-SEG"
+const (
+	segmentMagic = "LODE-SEG"
+	// A file from minRetainedFileSize to maxRetainedFileSize consists almost only of tags and ANs.
+	minRetainedFileSize = segmentSize * bytesPerCoin
+	maxRetainedFileSize = minRetainedFileSize + minRetainedFileSize/8
+)
 
 func beginSegmentFile(buffer []byte, index, blockCount int) []byte {
 	content := binary.LittleEndian.AppendUint32(beginEnvelope(buffer, segmentMagic), uint32(index))
@@ -59,11 +65,19 @@ func appendGenerations(content []byte, generations []coin.Generation) []byte {
 	return content
 }
 
-func (d *decoder) readGenerations(generations []coin.Generation) {
-	for offset, generation := range d.readBytes(len(generations)) {
-		if generations[offset] = coin.Generation(generation); generation == wideGeneration {
-			generations[offset] = coin.Generation(d.readUint(4))
-		}
+// parseGenerations reverses appendGenerations. narrow has a byte for each generation, and wide the rest.
+func (b *block) parseGenerations(narrow, wide []byte) {
+	generations, weights := b.generations[:len(narrow)], generationWeights[:len(narrow)]
+	var sum, checksum uint32
+	for offset, generation := range narrow {
+		generations[offset] = coin.Generation(generation)
+		sum, checksum = sum+uint32(generation), checksum+uint32(generation)*weights[offset]
+	}
+	b.summary = generationSummary{int64(sum), len(narrow) - bytes.Count(narrow, []byte{0}), checksum}
+	for offset := 0; len(wide) > 0; offset, wide = offset+1, wide[4:] {
+		offset += bytes.IndexByte(narrow[offset:], wideGeneration)
+		generations[offset] = coin.Generation(binary.LittleEndian.Uint32(wide))
+		b.summary.replace(offset, wideGeneration, generations[offset])
 	}
 }
 
@@ -78,7 +92,8 @@ func writeSegmentFile(options *Options, index int, content []byte, end logMark) 
 }
 
 // parseFile fills s, which is empty, from content, and returns the mark that covers every change in it.
-func (s *segment) parseFile(content []byte, index int, allocator *arena) (logMark, error) {
+// If isRetained, s takes ownership of content, and leaves the tags and ANs of full blocks in it.
+func (s *segment) parseFile(content []byte, isRetained bool, index int, allocator *arena) (logMark, error) {
 	body, err := parseEnvelope(content, segmentMagic)
 	if err != nil {
 		return logMark{}, err
@@ -89,8 +104,7 @@ func (s *segment) parseFile(content []byte, index int, allocator *arena) (logMar
 	}
 	s.blocks, s.fileChecksum = make([]block, body.readCount(segmentBlockCount)), getEnvelopeChecksum(content)
 	for blockIndex := range s.blocks {
-		s.growBlock(blockIndex, body.readCount(BlockSize), allocator)
-		s.blocks[blockIndex].parseArrays(&body)
+		s.parseArrays(blockIndex, &body, isRetained, allocator)
 		for range body.readCount(BlockSize) {
 			entry := body.readEntry()
 			if entry == nil || entry[0] >= coinEntryLimit || int(parseEntryID(entry)/BlockSize) != index*segmentBlockCount+blockIndex {
@@ -105,18 +119,32 @@ func (s *segment) parseFile(content []byte, index int, allocator *arena) (logMar
 	return end, body.finish()
 }
 
-func (b *block) parseArrays(body *decoder) {
-	b.revision = 1
-	var anyHasNumber uint64
+// parseArrays reads the length and the arrays of block index.
+func (s *segment) parseArrays(index int, body *decoder, isRetained bool, allocator *arena) {
+	b, length := &s.blocks[index], body.readCount(BlockSize)
+	bitmap, narrow := body.readBytes((length+wordBits-1)/wordBits*8), body.readBytes(length)
+	wide, tags := body.readBytes(4*bytes.Count(narrow, []byte{wideGeneration})), body.readBytes(length*tagSize)
+	var numbers []byte
+	if bytes.Count(bitmap, []byte{0}) < len(bitmap) {
+		numbers = body.readBytes(length * numberSize)
+	}
+	if body.isInvalid {
+		return
+	}
+	isInPlace := isRetained && length == BlockSize
+	if isInPlace {
+		s.arrays[index].fillFrom(b, viewArray[tagArray](tags), viewArray[numberArray](numbers), allocator)
+	}
+	s.growBlock(index, length, allocator)
+	if !isInPlace {
+		copy(viewBytes(b.tags), tags)
+		copy(viewBytes(b.numbers), numbers)
+	}
 	for wordIndex := range b.flags {
-		b.flags[wordIndex].hasNumber = body.readUint(8)
-		anyHasNumber |= b.flags[wordIndex].hasNumber
+		b.flags[wordIndex].hasNumber = binary.LittleEndian.Uint64(bitmap[8*wordIndex:])
 	}
-	body.readGenerations(b.generations)
-	body.readInto(viewBytes(b.tags))
-	if anyHasNumber != 0 {
-		body.readInto(viewBytes(b.numbers))
-	}
+	b.parseGenerations(narrow, wide)
+	b.revision = 1
 }
 
 // viewBytes returns the memory of values, which is their file format on a little-endian machine.

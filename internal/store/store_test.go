@@ -244,6 +244,9 @@ func TestAdoptRecordsEqualsPut(t *testing.T) {
 	}
 	// The table is checked in memory, after a replay, and after a checkpoint.
 	for reopenCount := range 3 {
+		if actual, expected := adopting.GetBlockChecksum(1), putting.GetBlockChecksum(1); actual != expected {
+			t.Errorf("after %d restarts, the checksum is %08x, expected %08x", reopenCount, actual, expected)
+		}
 		for id := range coin.ID(3 * BlockSize) {
 			if adopting.Get(id) != putting.Get(id) || adopting.GetCounts() != putting.GetCounts() {
 				t.Fatalf("after %d restarts, coin %d or the counts %+v differ from those of Put", reopenCount, id, adopting.GetCounts())

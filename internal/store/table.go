@@ -35,9 +35,9 @@ type table struct {
 
 // segment is the unit of checkpoints: one file.
 type segment struct {
-	// arrays holds the memory of each block that is reserved or has outgrown smallBlockLimit. It lets a lookup
+	// arrays holds the memory of each block that has outgrown smallBlockLimit. It lets a lookup
 	// skip the block's header, which would be one more dependent cache miss, and a prefetch skip the mutex.
-	arrays [segmentBlockCount]atomic.Pointer[blockArrays]
+	arrays [segmentBlockCount]blockArrays
 	// load is nil once the segment is loaded. Until then it owns the fields below.
 	load atomic.Pointer[segmentLoad]
 	// mutex guards the coins and the next four fields. lock acquires it.
@@ -59,7 +59,25 @@ type block struct {
 	tags        []coin.Tag
 	numbers     []coin.AuthenticityNumber
 	revision    uint64
+	summary     generationSummary
 }
+
+// blockArrays points to the memory of a full block. The tags and ANs of a loaded block may lie in its file's content.
+type blockArrays struct {
+	// states is set last. The other two are valid unless it is nil.
+	states  atomic.Pointer[stateArrays]
+	tags    atomic.Pointer[tagArray]
+	numbers atomic.Pointer[numberArray]
+}
+
+type (
+	stateArrays struct {
+		generations [BlockSize]coin.Generation
+		flags       [BlockSize / wordBits]flagWords
+	}
+	tagArray    [BlockSize]coin.Tag
+	numberArray [BlockSize]coin.AuthenticityNumber
+)
 
 // flagWords holds the flags of 64 coins, adjacent so that a lookup reads one cache line.
 type flagWords struct {
@@ -139,7 +157,7 @@ func (s *segment) isLoading() bool { return s.load.Load() != nil }
 // clear removes every coin.
 func (s *segment) clear() {
 	for index := range s.arrays {
-		s.arrays[index].Store(nil)
+		s.arrays[index].states.Store(nil)
 	}
 	s.blocks = nil
 	s.votings.clear()
@@ -147,12 +165,18 @@ func (s *segment) clear() {
 
 // findLargeCell is findCell for a block that has outgrown smallBlockLimit, and needs no lock. s may be nil.
 func (s *segment) findLargeCell(id coin.ID) cell {
-	if s != nil {
-		if arrays, offset := s.arrays[id%segmentSize/BlockSize].Load(), id%BlockSize; arrays != nil {
-			return cell{&arrays.generations[offset], &arrays.flags[offset/wordBits], &arrays.tags[offset], &arrays.numbers[offset]}
-		}
+	if s == nil {
+		return cell{}
 	}
-	return cell{}
+	arrays, offset := &s.arrays[id%segmentSize/BlockSize], id%BlockSize
+	states := arrays.states.Load()
+	if states == nil {
+		return cell{}
+	}
+	return cell{
+		&states.generations[offset], &states.flags[offset/wordBits],
+		&arrays.tags.Load()[offset], &arrays.numbers.Load()[offset],
+	}
 }
 
 func (s *segment) findCell(id coin.ID) cell {
@@ -204,8 +228,10 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 		target = s.findCell(id)
 	}
 	if *target.generation != state.Record.Generation || *target.tag != state.Record.Tag {
+		owner := &s.blocks[id%segmentSize/BlockSize]
+		owner.summary.replace(int(id%BlockSize), *target.generation, state.Record.Generation)
 		*target.generation, *target.tag = state.Record.Generation, state.Record.Tag
-		s.blocks[id%segmentSize/BlockSize].revision++
+		owner.revision++
 	}
 	*target.number = coin.AuthenticityNumber{}
 	if state.HasNumber {
@@ -227,11 +253,8 @@ func (s *segment) set(id coin.ID, state *replica.State, allocator *arena) {
 func (s *segment) computeCounts() (counts Counts) {
 	for blockIndex := range s.blocks {
 		source := &s.blocks[blockIndex]
-		hasUnminted := false
-		for _, generation := range source.generations {
-			counts.GenerationSum += int64(generation)
-			hasUnminted = hasUnminted || generation == 0
-		}
+		hasUnminted := source.summary.mintedCount < len(source.generations)
+		counts.GenerationSum += source.summary.sum
 		for wordIndex, flags := range source.flags {
 			isMinted := ^uint64(0)
 			if hasUnminted || (wordIndex+1)*wordBits > len(source.generations) {
@@ -249,21 +272,37 @@ func (s *segment) computeCounts() (counts Counts) {
 // growBlock extends block index to length coins, which is more than it has.
 func (s *segment) growBlock(index, length int, allocator *arena) {
 	b, wordCount := &s.blocks[index], (length+wordBits-1)/wordBits
-	arrays := s.arrays[index].Load()
-	if arrays == nil && length <= smallBlockLimit {
+	arrays := &s.arrays[index]
+	isLarge := arrays.states.Load() != nil
+	if !isLarge && length <= smallBlockLimit {
 		b.generations, b.tags, b.numbers = extendTo(b.generations, length), extendTo(b.tags, length), extendTo(b.numbers, length)
 		b.flags = extendTo(b.flags, wordCount)
 		return
 	}
-	if arrays == nil {
-		arrays = allocator.allocateMapped()
-		s.arrays[index].Store(arrays)
-		copy(arrays.generations[:], b.generations)
-		copy(arrays.tags[:], b.tags)
-		copy(arrays.numbers[:], b.numbers)
-		copy(arrays.flags[:], b.flags)
+	if !isLarge {
+		arrays.fillFrom(b, nil, nil, allocator)
 	}
-	b.generations, b.tags, b.numbers, b.flags = arrays.generations[:length], arrays.tags[:length], arrays.numbers[:length], arrays.flags[:wordCount]
+	states := arrays.states.Load()
+	b.generations, b.flags = states.generations[:length], states.flags[:wordCount]
+	b.tags, b.numbers = arrays.tags.Load()[:length], arrays.numbers.Load()[:length]
+}
+
+// fillFrom gives a the coins of small. It allocates tags and numbers if they are nil.
+func (a *blockArrays) fillFrom(small *block, tags *tagArray, numbers *numberArray, allocator *arena) {
+	if tags == nil {
+		tags = allocateArray[tagArray](allocator)
+	}
+	if numbers == nil {
+		numbers = allocateArray[numberArray](allocator)
+	}
+	states := allocateArray[stateArrays](allocator)
+	copy(states.generations[:], small.generations)
+	copy(states.flags[:], small.flags)
+	copy(tags[:], small.tags)
+	copy(numbers[:], small.numbers)
+	a.tags.Store(tags)
+	a.numbers.Store(numbers)
+	a.states.Store(states)
 }
 
 func (c *Counts) addState(state *replica.State, weight int) {

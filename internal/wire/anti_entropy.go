@@ -15,7 +15,7 @@ const (
 	MaxDiffDigests = 4
 )
 
-// BlockChecksum is the CRC-32C of the generations of a block, up to its last minted coin.
+// BlockChecksum covers the generations of a block, as store.Store.GetBlockChecksum defines it.
 type BlockChecksum struct {
 	Block    uint32
 	Checksum uint32

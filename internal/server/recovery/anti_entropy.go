@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 const (
 	// diffPassInterval is the time from the end of one pass over all blocks to the next.
 	// It grows to 1 s for each diffPassChangeRate changes a second, up to maxDiffPassInterval, because
-	// a pass checksums every changed block again, and transfers each block with a change in progress.
+	// a pass transfers each block with a change in progress.
 	diffPassInterval    = time.Second
 	maxDiffPassInterval = 10 * time.Second
 	diffPassChangeRate  = 1000
@@ -43,16 +42,13 @@ type AntiEntropy struct {
 
 // NewAntiEntropy returns an AntiEntropy that uses the store of catchUp, and reviews conflicts after each pass.
 func NewAntiEntropy(catchUp *CatchUp, conflicts *Conflicts) *AntiEntropy {
-	a := &AntiEntropy{members: catchUp.members, store: catchUp.store, random: catchUp.random, conflicts: conflicts}
-	a.Reset()
-	return a
+	return &AntiEntropy{members: catchUp.members, store: catchUp.store, random: catchUp.random, conflicts: conflicts}
 }
 
 // Reset forgets the current pass and what it has found.
-func (a *AntiEntropy) Reset() { a.passState = passState{checksums: checksumCache{}} }
+func (a *AntiEntropy) Reset() { a.passState = passState{} }
 
 type passState struct {
-	checksums checksumCache
 	// nextBlock is where the pass continues. It is 0 between passes.
 	nextBlock uint32
 	// attempts holds the unanswered requests for the part at nextBlock, oldest first. The first reply to any of them counts.
@@ -75,27 +71,6 @@ type diffAttempt struct {
 type missedVersion struct {
 	coin.Version
 	dueAt time.Duration
-}
-
-// checksumCache holds the checksum of each block at one store revision.
-type checksumCache map[int]cachedChecksum
-
-type cachedChecksum struct {
-	revision uint64
-	checksum uint32
-}
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
-// getChecksum returns the checksum of block, which is 0 if it has no minted coin.
-func (c checksumCache) getChecksum(coins *store.Store, block int) uint32 {
-	revision := coins.GetBlockRevision(block)
-	if c[block].revision != revision {
-		records := coins.ViewBlock(block)
-		generations, _ := records.ViewBytes()
-		c[block] = cachedChecksum{revision, crc32.Checksum(generations, castagnoliTable)}
-	}
-	return c[block].checksum
 }
 
 // Tick starts or continues a pass.
@@ -153,7 +128,7 @@ func (a *AntiEntropy) sendDiff(s *step.Step) {
 	request := &wire.Diff{Exchange: a.members.NewExchange(), FirstBlock: a.nextBlock}
 	block := a.store.FindNextBlock(int(a.nextBlock))
 	for ; block < wire.BlockLimit && len(request.Checksums) < wire.MaxDiffChecksums; block = a.store.FindNextBlock(block + 1) {
-		request.Checksums = append(request.Checksums, wire.BlockChecksum{Block: uint32(block), Checksum: a.checksums.getChecksum(a.store, block)})
+		request.Checksums = append(request.Checksums, wire.BlockChecksum{Block: uint32(block), Checksum: a.store.GetBlockChecksum(block)})
 	}
 	firstIndex := int(a.random.Uint64() >> 33)
 	for index := range min(len(request.Checksums), wire.MaxDiffDigests) {
@@ -182,7 +157,7 @@ func (a *AntiEntropy) AnswerDiff(s *step.Step, from coin.ServerIndex, request *w
 		needsTags := slices.ContainsFunc(request.Digests, func(d wire.BlockDigest) bool {
 			return int(d.Block) == block && d != a.computeDigest(request.Exchange, d.Block)
 		})
-		if !needsTags && a.checksums.getChecksum(a.store, block) == findChecksum(request.Checksums, uint32(block)) {
+		if !needsTags && a.store.GetBlockChecksum(block) == findChecksum(request.Checksums, uint32(block)) {
 			continue
 		}
 		records := a.store.ViewBlock(block)
