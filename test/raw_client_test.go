@@ -44,7 +44,9 @@ func (o ownership) owns(record quorum.Record) bool {
 }
 
 func (o ownership) buildProofs(server int) []wire.Proof {
-	return []wire.Proof{{Number: o.getNumber(server), Path: new(o.buildTree().Path(coin.ServerIndex(server))), Memo: o.memo}}
+	tree := o.buildTree()
+	path, tag := tree.Path(coin.ServerIndex(server)), coin.BuildTag(tree.Root(), o.memo)
+	return []wire.Proof{{Number: o.getNumber(server), Path: &path, Tag: tag}}
 }
 
 // sealRequest seals request for server with o as the key coin.

@@ -12,7 +12,7 @@ import (
 const ticketKeyedHeaderSize = nonceEnd + 4 + 4 + 4
 
 // ticketKeyLabel starts the hash of the shares. No other hash input of the protocol has its first byte.
-const ticketKeyLabel = "Lodestone ticket key v2"
+const ticketKeyLabel = "Lodestone ticket key v3"
 
 // The directions of a ticket-keyed channel.
 const (
@@ -29,18 +29,18 @@ type Shares struct {
 	Values [coin.MaxServers]ticket.Share
 }
 
-// deriveKeys returns the key of each direction.
+// deriveKeys returns the key of each direction. The shares are under independent keys,
+// so their XOR is secret while one of them is. Each hash input fits one block.
 func (s *Shares) deriveKeys() (requestKey, replyKey [32]byte) {
-	input := append(make([]byte, 0, len(ticketKeyLabel)+5+len(s.Values)*len(ticket.Share{})), ticketKeyLabel...)
-	input = binary.LittleEndian.AppendUint32(append(input, byte(s.Target)), uint32(s.Issuers))
+	var low, high uint64
 	for issuer := range s.Issuers.Members() {
-		input = append(input, s.Values[issuer][:]...)
+		share := &s.Values[issuer]
+		low, high = low^binary.LittleEndian.Uint64(share[:]), high^binary.LittleEndian.Uint64(share[8:])
 	}
-	secret := sha256.Sum256(input)
-	input = append(append(input[:0], secret[:]...), directionRequest)
-	requestKey = sha256.Sum256(input)
-	input[len(secret)] = directionReply
-	return requestKey, sha256.Sum256(input)
+	input := append(append(make([]byte, 0, sha256.BlockSize), ticketKeyLabel...), byte(s.Target))
+	input = binary.LittleEndian.AppendUint32(input, uint32(s.Issuers))
+	input = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(input, low), high)
+	return sha256.Sum256(append(input, directionRequest)), sha256.Sum256(append(input, directionReply))
 }
 
 // NewTicketKeyedSession returns the request frame for plaintext under shares, and the Session that opens its replies.

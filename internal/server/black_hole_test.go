@@ -9,12 +9,11 @@ import (
 )
 
 // The path drops only the datagrams above its MTU, so no server is silent and the Host does not fall back to TCP.
-// An MTU of 900 bytes drops the fix, and one of 400 the tickets too.
+// An MTU of 1,000 bytes drops only the fix of 24 coins, and one of 400 the tickets of 8.
 func TestRepairUsesTCPOnAPathThatDropsLargeDatagrams(t *testing.T) {
 	t.Parallel()
-	const coinCount = 8
-	f := newWalletFleet(t, coinCount+1, time.Millisecond)
-	for _, mtu := range []int{900, 400} {
+	for mtu, coinCount := range map[int]int{1000: 24, 400: 8} {
+		f := newWalletFleet(t, coinCount+1, time.Millisecond)
 		w := f.openFracturedWallet(coinCount, 1<<repairTarget)
 		w.mtu = mtu
 		f.awaitRepair(w, 10*time.Second)

@@ -36,8 +36,8 @@ func TestSmallWalletRepairsAllCoinsWithOneCollectionDespiteALostFragment(t *test
 	}
 	f.wipeTarget()
 	f.awaitHeal(2 * time.Second)
-	// The fix takes 6 datagrams, and is sent twice.
-	if len(collections) != 1 || fragmentCount != 12 {
-		t.Errorf("the repair took %d collections and %d fragments, expected 1 and 12", len(collections), fragmentCount)
+	// The fix takes 3 datagrams, and is sent twice.
+	if len(collections) != 1 || fragmentCount != 6 {
+		t.Errorf("the repair took %d collections and %d fragments, expected 1 and 6", len(collections), fragmentCount)
 	}
 }

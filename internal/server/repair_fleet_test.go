@@ -158,7 +158,7 @@ func (f *repairFleet) buildRequest(op wire.Op, ids []coin.ID, server coin.Server
 	for _, id := range ids {
 		proof := wire.Proof{Number: f.deriveNumber(id, server)}
 		if op == wire.OpFix {
-			proof.Path = new(f.buildTree(id).Path(server))
+			proof.Tag = f.records[id].Tag
 		}
 		request.Coins, request.Proofs = append(request.Coins, coin.Version{Coin: id, Generation: 1}), append(request.Proofs, proof)
 	}

@@ -37,13 +37,14 @@ var (
 		{Round: 4, VoteRound: 3, LockRound: 2, Permit: quorum.PermitNone, Vote: coin.Tag{5}, HasVote: true, HasVoteNumber: true, HasLock: true},
 		{Round: 1, Permit: quorum.PermitOne, Vote: coin.Tag{6}, Fenced: true, Rejoined: true},
 	}
-	exampleResults = []replica.Result{replica.ResultPass, replica.ResultOlder, replica.ResultPass, replica.ResultIssuerTimeout}
-	examplePath    = coin.Path{{1}, {2}, {3}, {4}, {5}}
-	exampleProof   = Proof{Number: coin.AuthenticityNumber{6}, Path: &examplePath}
-	exampleTicket  = Ticket{Issuer: 24, Expiry: 70000, MAC: [8]byte{7}}
-	exampleSet     = []replica.Incarnation{{Server: 0, ID: 1}, {Server: 24, ID: math.MaxUint64, Predecessors: []uint64{2, 3}, KeyNumber: 2, Signature: bytes.Repeat([]byte{7}, 64), Number: 3, Horizon: 900, Trust: replica.TrustEstablished}}
-	exchange       = Exchange{ID: 8, Epoch: 9}
-	proposals      = []quorum.Proposal{{Coin: 4, Record: exampleRecord}, {Coin: 900, Record: exampleRecord, Round: 1}}
+	exampleResults  = []replica.Result{replica.ResultPass, replica.ResultOlder, replica.ResultPass, replica.ResultIssuerTimeout}
+	examplePath     = coin.Path{{1}, {2}, {3}, {4}, {5}}
+	exampleProof    = Proof{Number: coin.AuthenticityNumber{6}, Path: &examplePath}
+	exampleFixProof = Proof{Number: coin.AuthenticityNumber{6}, Tag: coin.Tag{7}}
+	exampleTicket   = Ticket{Issuer: 24, Expiry: 70000, MAC: [8]byte{7}}
+	exampleSet      = []replica.Incarnation{{Server: 0, ID: 1}, {Server: 24, ID: math.MaxUint64, Predecessors: []uint64{2, 3}, KeyNumber: 2, Signature: bytes.Repeat([]byte{7}, 64), Number: 3, Horizon: 900, Trust: replica.TrustEstablished}}
+	exchange        = Exchange{ID: 8, Epoch: 9}
+	proposals       = []quorum.Proposal{{Coin: 4, Record: exampleRecord}, {Coin: 900, Record: exampleRecord, Round: 1}}
 )
 
 var requestFormat = format{
@@ -62,8 +63,8 @@ var requestFormat = format{
 			{Round: 2, Number: coin.AuthenticityNumber{5}, Token: coin.SpendToken{6}, TokenPath: &examplePath},
 		}},
 		Request{Op: OpTicket, Target: 24, Coins: exampleCoins[:2], Proofs: []Proof{{Number: coin.AuthenticityNumber{1}}, exampleProof}},
-		Request{Op: OpFix, Coins: exampleCoins[:1], Proofs: []Proof{exampleProof}, Tickets: []Ticket{{Issuer: 3, Expiry: 700}, {Issuer: 4, Expiry: 701}}, IsAggregated: true, AggregateMAC: ticket.MAC{1, 7: 2}},
-		Request{Op: OpFix, Coins: exampleCoins[:2], Proofs: []Proof{exampleProof, {Path: &examplePath, Memo: coin.Memo{8}}}, Tickets: []Ticket{exampleTicket, {Issuer: 1, Omitted: []uint16{1}}}},
+		Request{Op: OpFix, Coins: exampleCoins[:1], Proofs: []Proof{exampleFixProof}, Tickets: []Ticket{{Issuer: 3, Expiry: 700}, {Issuer: 4, Expiry: 701}}, IsAggregated: true, AggregateMAC: ticket.MAC{1, 7: 2}},
+		Request{Op: OpFix, Coins: exampleCoins[:2], Proofs: []Proof{exampleFixProof, {Tag: coin.Tag{23: 8}}}, Tickets: []Ticket{exampleTicket, {Issuer: 1, Omitted: []uint16{1}}}},
 		Request{Op: OpScan, Scan: &ScanRequest{Start: 16384, Count: MaxScanCoins, Key: coin.FindKey{7}, IncludesUnlabeled: true, KnownRecords: &ScanDigest{8}}},
 		Request{Op: OpCollect, Target: 24, Coins: exampleCoins, Collect: Collect{Notice: 5, Holders: 1<<25 - 2, AsksAll: true}},
 	},
@@ -98,7 +99,7 @@ var replyFormat = format{
 		}},
 		Reply{Op: OpCollect, Collect: &CollectReply{Wait: 300 * time.Millisecond}},
 		Reply{Op: OpCollect, Collect: &CollectReply{State: CollectUnreachable, Relays: 6}},
-		Reply{Op: OpCollect, Collect: &CollectReply{State: CollectTicketed, Repair: 1, Collection: 2, Epoch: 3, Answered: 1<<24 | 3, Tickets: []BoxedTicket{
+		Reply{Op: OpCollect, Collect: &CollectReply{State: CollectTicketed, Repair: 1, Collection: 2, Epoch: 3, Answered: 1<<24 | 3, Roots: []coin.Root{{5}}, Tickets: []BoxedTicket{
 			{Issuer: 1, Process: 4, Expiry: 70000, Box: ticket.Box{5, 27: 6}}, {Issuer: 24, Omitted: []uint16{1, 700}},
 		}}},
 	},
@@ -129,8 +130,9 @@ var peerFormat = format{
 		&Diff{Exchange: exchange, FirstBlock: 2, EndBlock: BlockLimit, Checksums: []BlockChecksum{{Block: 3, Checksum: 4}}, Digests: []BlockDigest{{Block: 3, Digest: [16]byte{5}}}},
 		&DiffReply{Exchange: exchange, NextBlock: 5, Blocks: []BlockGenerations{{Block: 3, Generations: []coin.Generation{0, 200}, Tags: []coin.Tag{{}, {1}}}}},
 		&Close{Exchange: exchange, HasLeft: true, IsChecked: true, Rounds: proposals},
-		&IssueRequest{Exchange: exchange, Target: 24, Coins: []coin.Version{exampleCoins[2], exampleCoins[0], exampleCoins[1]}, Lengths: []uint16{1, 2}},
-		&IssueReply{Exchange: exchange, Process: 1, Expiry: 70000, Boxes: []ticket.Box{{}, {2, 27: 3}}, Refused: []uint16{0}},
+		&IssueRequest{Exchange: exchange, Target: 24, RootIssuer: 3, Coins: []coin.Version{exampleCoins[2], exampleCoins[0], exampleCoins[1]}, Lengths: []uint16{1, 2}},
+		&IssueReply{Exchange: exchange, Process: 1, Expiry: 70000, Boxes: []ticket.Box{{}, {2, 27: 3}}, Refused: []uint16{0},
+			Roots: []coin.Root{{}, {15: 4}}},
 		&MigrationStatus{Epoch: 1, Stage: MigrationSettled, Digest: [32]byte{2, 31: 3}},
 		&MigrationStatus{Epoch: 1, Stage: MigrationFinished, IsAnswer: true},
 		&Ping{SentAt: 1, Echo: 2, Queueing: 3, Overload: OverloadStatus{IsLimiting: true, SyncDelay: 3}, Repair: RepairStatus{Process: 4, Epoch: 5, Issuers: 6, ServingDelay: 7 * time.Second, Allowance: 8, Targets: 9, HeldCoins: 10, IsBacklogged: true}},
@@ -215,7 +217,6 @@ func TestMessagesOutsideLimitsAreMalformed(t *testing.T) {
 		"box of issuer 25":          {replyFormat, Reply{Op: OpCollect, Collect: &CollectReply{State: CollectTicketed, Tickets: []BoxedTicket{{Issuer: 25}}}}},
 		"lists longer than coins":   {peerFormat, &IssueRequest{Coins: exampleCoins, Lengths: []uint16{2, 2}}},
 		"lists shorter than coins":  {peerFormat, &IssueRequest{Coins: exampleCoins, Lengths: []uint16{2}}},
-		"fix without a path":        {requestFormat, makeFix(Proof{})},
 		"issuer 25":                 {requestFormat, makeFix(exampleProof, Ticket{Issuer: 25})},
 		"26 tickets":                {requestFormat, makeFix(exampleProof, make([]Ticket, 26)...)},
 		"omitted index too high":    {requestFormat, makeFix(exampleProof, Ticket{Omitted: []uint16{1}})},

@@ -60,6 +60,9 @@ type CollectReply struct {
 	// Answered holds the issuers of Tickets, and those that refused every coin.
 	Answered quorum.Set
 	Tickets  []BoxedTicket
+	// Roots holds one issuer's roots of the first coins, or zeros. They spare the wallet its Merkle trees,
+	// and are right if a quorum's boxes open under them.
+	Roots []coin.Root
 }
 
 // BoxedTicket is a Ticket whose MAC is in Box.
@@ -74,6 +77,8 @@ type BoxedTicket struct {
 type IssueRequest struct {
 	Exchange
 	Target coin.ServerIndex
+	// RootIssuer is the one issuer that adds IssueReply.Roots.
+	RootIssuer coin.ServerIndex
 	// Coins is the concatenation of the lists, and Lengths has the length of each.
 	Coins   []coin.Version
 	Lengths []uint16
@@ -90,6 +95,8 @@ type IssueReply struct {
 	Boxes []ticket.Box
 	// Refused lists, ascending, the indexes of the coins that do not pass.
 	Refused []uint16
+	// Roots is empty, or has an element for each coin, which is zero if the coin is refused.
+	Roots []coin.Root
 }
 
 // RepairStatus is what a server tells one peer about its roles in repair.
@@ -140,17 +147,31 @@ func (m *CollectReply) code(c *codec) {
 		codeFixed(c, &boxed.Process, 4)
 		c.codeBytes(boxed.Box[:])
 	}
+	c.codeRoots(&m.Roots, MaxRequestCoins)
+}
+
+func (c *codec) codeRoots(roots *[]coin.Root, limit int) {
+	codeLength(c, roots, limit)
+	for index := range *roots {
+		c.codeBytes((*roots)[index][:])
+	}
+}
+
+// SetRoots sets m.Roots to as many of roots as keep ComputeMaxPacketSize within maxSize.
+func (m *CollectReply) SetRoots(roots []coin.Root, maxSize int) {
+	m.Roots = nil
+	m.Roots = roots[:min(len(roots), max(maxSize-m.ComputeMaxPacketSize(), 0)/len(coin.Root{}))]
 }
 
 // ComputeMaxPacketSize bounds the packet that carries m, in bytes.
 func (m *CollectReply) ComputeMaxPacketSize() int {
-	const emptySize = 95
+	const emptySize = 97
 	return emptySize + m.computeMaxTicketsSize()
 }
 
 func (m *CollectReply) computeMaxTicketsSize() int {
 	const ticketSize = 39
-	size := ticketSize * len(m.Tickets)
+	size := ticketSize*len(m.Tickets) + len(coin.Root{})*len(m.Roots)
 	for index := range m.Tickets {
 		if omitted := m.Tickets[index].Omitted; len(omitted) > 0 {
 			size += len(omitted) + int(omitted[len(omitted)-1])/64
@@ -165,6 +186,7 @@ func (*IssueReply) getKind() uint8   { return kindIssueReply }
 func (m *IssueRequest) code(c *codec) {
 	m.Exchange.code(c)
 	c.codeServer(&m.Target)
+	c.codeServer(&m.RootIssuer)
 	codeLength(c, &m.Coins, MaxCheckedCoins)
 	for index := range m.Coins {
 		codeVarint(c, &m.Coins[index].Coin)
@@ -188,6 +210,7 @@ func (m *IssueReply) code(c *codec) {
 		c.codeBytes(m.Boxes[index][:])
 	}
 	c.codeIndexes(&m.Refused, MaxCheckedCoins)
+	c.codeRoots(&m.Roots, MaxCheckedCoins)
 }
 
 func (m *RepairStatus) code(c *codec) {

@@ -22,6 +22,7 @@ func TestComputeMaxPacketSizeBoundsEveryCollectReply(t *testing.T) {
 				boxed.Omitted = append(boxed.Omitted, uint16(omitted))
 			}
 		}
+		collect.Roots = make([]coin.Root, coinCount)
 		reply := Reply{Op: OpCollect, Incarnations: math.MaxUint32, Stamp: math.MaxUint32, Collect: collect}
 		if size := PacketHeaderSize + MaxEnvelopeOverhead + channel.ReplyOverhead + len(reply.Append(nil)); size > collect.ComputeMaxPacketSize() {
 			t.Fatalf("%d tickets that omit one in %d of %d coins take %d bytes, expected at most %d", len(collect.Tickets), gap, coinCount, size, collect.ComputeMaxPacketSize())

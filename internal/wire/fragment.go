@@ -14,7 +14,7 @@ const (
 	// maxFragmentData lets a fragment share a datagram with its BundleHeader.
 	maxFragmentData = MaxDatagramSize - PacketHeaderSize - 2*MaxEnvelopeOverhead - BundleHeaderSize - fragmentHeaderSize
 	// maxFragmentCount fragments hold a fix of MaxSmallRepairCoins coins.
-	maxFragmentCount = 8
+	maxFragmentCount = 4
 	// MaxFragmentedSize is the size of the largest frame that SplitFrame takes, in bytes.
 	MaxFragmentedSize = maxFragmentCount * maxFragmentData
 )

@@ -115,10 +115,10 @@ type Ballot struct {
 // Proof shows ownership of a coin version to one server.
 type Proof struct {
 	Number coin.AuthenticityNumber
-	// Path is required by OpFix, and by OpTicket on a server without an AN. It may be nil for OpTicket.
+	// Path belongs to OpTicket. Only a server without the AN requires it.
 	Path *coin.Path
-	// Memo is the memo of the record that OpFix installs. OpTicket does not encode it.
-	Memo coin.Memo
+	// Tag belongs to OpFix, and is that of the record to install.
+	Tag coin.Tag
 }
 
 // Ticket is one issuer's statement that coins pass on it. The MAC also covers

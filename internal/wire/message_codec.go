@@ -178,10 +178,10 @@ func (r *Request) codeProofs(c *codec) {
 	for index := range r.Proofs {
 		proof := &r.Proofs[index]
 		c.codeBytes(proof.Number[:])
-		c.codeOptionalPath(&proof.Path)
 		if r.Op == OpFix {
-			c.require(proof.Path != nil)
-			c.codeBytes(proof.Memo[:])
+			c.codeBytes(proof.Tag[:])
+		} else {
+			c.codeOptionalPath(&proof.Path)
 		}
 	}
 }

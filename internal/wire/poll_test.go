@@ -15,7 +15,7 @@ func TestComputeMaxPacketSizeBoundsEveryNotice(t *testing.T) {
 	plain := RepairNotice{Relays: allServers, Wait: 2 * MaxRepairWait}
 	pushed := plain
 	pushed.Tickets = &CollectReply{
-		State: CollectTicketed, Answered: allServers,
+		State: CollectTicketed, Answered: allServers, Roots: make([]coin.Root, MaxRecentCoins),
 		Tickets: slices.Repeat([]BoxedTicket{{Expiry: maxValue, Omitted: []uint16{0, 7}}}, coin.MaxServers-1),
 	}
 	for index := range coin.ID(MaxRecentCoins) {

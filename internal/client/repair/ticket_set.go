@@ -2,20 +2,14 @@ package repair
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/lodestone/internal/channel"
-	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
-	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
-
-// One coin's derivation takes about 10 µs. One that takes over minPreemptedTime has waited for a core.
-const minPreemptedTime = 500 * time.Microsecond
 
 // ticketSet holds the tickets over the coins of one part, and the proofs for their target. It needs no lock.
 type ticketSet struct {
@@ -45,102 +39,6 @@ func listVersions(details []Coin) []coin.Version {
 		versions[index] = details[index].Version
 	}
 	return versions
-}
-
-// coinSecrets is what opens the boxes over one coin.
-type coinSecrets struct {
-	numbers [coin.MaxServers]coin.AuthenticityNumber
-	record  quorum.Record
-}
-
-// derivedCoin is the ANs and the Merkle tree of one coin.
-type derivedCoin struct {
-	numbers [coin.MaxServers]coin.AuthenticityNumber
-	tree    coin.Tree
-}
-
-// boxScratch is the memory of one call of openBoxes: about 500 bytes for each coin.
-type boxScratch struct {
-	secrets []coinSecrets
-	derived derivedCoin
-	claims  ticket.Claims
-	numbers ticket.Numbers
-}
-
-var boxScratchPool = sync.Pool{New: func() any { return new(boxScratch) }}
-
-// deriveCoins sets derived for each coin in turn, and calls visit with its index.
-func (t *ticketSet) deriveCoins(derived *derivedCoin, visit func(index int)) {
-	var seed coin.Seed
-	e := t.scheduler.rpc.Engine
-	for index := range t.details {
-		if index == 0 || t.details[index].Account != t.details[index-1].Account {
-			seed = t.scheduler.holdings.GetSeed(t.details[index].Account)
-		}
-		startedAt := e.Now()
-		engine.DeriveTree(&seed, t.size, t.coins[index], &derived.numbers, &derived.tree)
-		if elapsed := e.Now() - startedAt; elapsed > minPreemptedTime {
-			t.preemptedTime += elapsed
-		}
-		visit(index)
-	}
-}
-
-// openBoxes derives the proofs, and adds the tickets of reply.
-func (t *ticketSet) openBoxes(reply *wire.CollectReply) {
-	scratch, _ := boxScratchPool.Get().(*boxScratch)
-	defer boxScratchPool.Put(scratch)
-	scratch.secrets = slices.Grow(scratch.secrets[:0], len(t.coins))
-	target, secrets, paths := t.shares.Target, scratch.secrets[:len(t.coins)], make([]coin.Path, len(t.coins))
-	t.proofs = make([]wire.Proof, len(t.coins))
-	scratch.derived = derivedCoin{} // A Tree from a larger fleet has nodes that this one leaves zero.
-	numbers, tree := &scratch.derived.numbers, &scratch.derived.tree
-	t.deriveCoins(&scratch.derived, func(index int) {
-		detail := &t.details[index]
-		paths[index] = tree.Path(target)
-		t.proofs[index] = wire.Proof{Number: numbers[target], Path: &paths[index], Memo: detail.Memo}
-		secrets[index].numbers = *numbers
-		secrets[index].record = quorum.Record{Generation: detail.Generation, Tag: coin.BuildTag(tree.Root(), detail.Memo)}
-	})
-	t.tickets = make([]wire.Ticket, 0, len(reply.Tickets))
-	unused := t.size.All().Without(target)
-	context := ticket.BoxContext{Target: target, Epoch: reply.Epoch}
-	for index, boxed := range reply.Tickets {
-		if index == 0 || !slices.Equal(boxed.Omitted, reply.Tickets[index-1].Omitted) {
-			scratch.claims = scratch.claims[:0]
-			for coinIndex := range wire.ListCovered(len(t.coins), boxed.Omitted) {
-				scratch.claims = scratch.claims.Add(t.coins[coinIndex].Coin, secrets[coinIndex].record)
-			}
-			context.Claims = scratch.claims.Sum()
-		}
-		scratch.numbers = scratch.numbers[:0]
-		for coinIndex := range wire.ListCovered(len(t.coins), boxed.Omitted) {
-			scratch.numbers = scratch.numbers.Add(secrets[coinIndex].numbers[boxed.Issuer])
-		}
-		context.Issuer, context.Process, context.Expiry = boxed.Issuer, boxed.Process, boxed.Expiry
-		mac, share, isValid := context.OpenBox(scratch.numbers, boxed.Box)
-		if !isValid || !unused.Has(boxed.Issuer) || len(scratch.claims) == 0 ||
-			len(boxed.Omitted) > 0 && int(slices.Max(boxed.Omitted)) >= len(t.coins) {
-			continue
-		}
-		t.tickets = append(t.tickets, wire.Ticket{Issuer: boxed.Issuer, Expiry: boxed.Expiry, MAC: mac, Omitted: boxed.Omitted})
-		t.shares.Values[boxed.Issuer], unused = share, unused.Without(boxed.Issuer)
-	}
-}
-
-// buildProofRequests returns, for each of issuers, the request for a ticket that needs no stored AN.
-func (t *ticketSet) buildProofRequests(issuers quorum.Set) (requests [coin.MaxServers]*wire.Request) {
-	for issuer := range issuers.Members() {
-		requests[issuer] = &wire.Request{Op: wire.OpTicket, Target: t.shares.Target, Coins: t.coins}
-	}
-	var derived derivedCoin
-	t.deriveCoins(&derived, func(int) {
-		for issuer := range issuers.Members() {
-			proof := wire.Proof{Number: derived.numbers[issuer], Path: new(derived.tree.Path(issuer))}
-			requests[issuer].Proofs = append(requests[issuer].Proofs, proof)
-		}
-	})
-	return requests
 }
 
 // replaceTicket takes the ticket of issuer from its reply to an OpTicket, if that has one.

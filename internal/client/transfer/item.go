@@ -54,7 +54,8 @@ func (item *transferItem) getSpentTree() *coin.Tree {
 }
 
 // buildBallot returns the ballot of round for server, with the token's path if the server may lack the AN.
-// Its last report decides that, or mayLackNumber before the first.
+// mayLackNumber decides that before its first report. Afterwards only a server with the vote needs no path,
+// since the payer can have given any other a wrong AN with a fix.
 func (item *transferItem) buildBallot(round quorum.Round, server coin.ServerIndex, mayLackNumber bool) wire.Ballot {
 	ballot := wire.Ballot{
 		Round: round, Number: item.numbers[server],
@@ -66,7 +67,8 @@ func (item *transferItem) buildBallot(round quorum.Round, server coin.ServerInde
 		return ballot
 	}
 	if report := &item.Reports[server]; item.Answered.Has(server) {
-		mayLackNumber = !report.HasNumber || report.Record.Generation < spent.Generation
+		//safeguard:replace ignored-ballot-gets-token-path !item.hasTakenBallot(server) => !report.HasNumber
+		mayLackNumber = !item.hasTakenBallot(server) || report.Record.Generation < spent.Generation
 	}
 	if mayLackNumber {
 		ballot.Token, ballot.TokenPath = item.tokens[server], new(item.getSpentTree().Path(server))

@@ -47,8 +47,8 @@ func (s *State) AuthorizeTicket(generation coin.Generation, number coin.Authenti
 	return ResultBadProof
 }
 
-// ApplyFix installs record and number, which the caller has checked against
-// record.Tag and for which a quorum of issuers has just said yes. It changes
+// ApplyFix installs record, for which a quorum of issuers has just said yes,
+// and number, which the holder of their tickets has sent. It changes
 // nothing if it returns ResultTransferPending or ResultSuperseded. It never
 // clears the fence: ResultFenced means installed but not yet passing.
 func (s *State) ApplyFix(record quorum.Record, number coin.AuthenticityNumber) Result {

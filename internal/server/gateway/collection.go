@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,9 @@ const (
 	// A large repair gets its tickets if all but one in maxUncoveredShare of its coins have a quorum.
 	// Its wallet asks again for those few.
 	maxUncoveredShare = 8
+	// The tickets of a small repair get as many roots as keep them within the amplification limit of one request.
+	// Pushed ones leave room for their notice.
+	maxRequestedTicketsSize, maxPushedTicketsSize = wire.MaxAmplification * wire.MinCollectSize, 1024
 )
 
 // ticketSource is what a repair must remember of its collection.
@@ -54,6 +58,8 @@ type collection struct {
 	replies                 [coin.MaxServers]*wire.IssueReply
 	// refusals holds the issuers that have refused each coin of request.
 	refusals []quorum.Set
+	// roots is nil, or has the root of each coin of request.
+	roots []coin.Root
 }
 
 func (c *collection) isFull() bool { return len(c.request.Coins) >= fullCoinCount }
@@ -81,8 +87,12 @@ func (g *Gateway) collect(r *repair, asksAll bool, now time.Duration) {
 	})
 	if index < 0 {
 		index = len(*unsent)
+		request := wire.IssueRequest{Target: r.target, RootIssuer: g.self}
+		if !issuers.Has(g.self) && issuers != 0 {
+			request.RootIssuer = issuers.First()
+		}
 		*unsent = append(*unsent, &collection{
-			request: wire.IssueRequest{Target: r.target}, asked: issuers,
+			request: request, asked: issuers,
 			isFinal: issuers == g.targets[r.target].issuers,
 		})
 	}
@@ -131,6 +141,9 @@ func (g *Gateway) HandleIssueReply(out *Output, from coin.ServerIndex, reply *wi
 		for _, coinIndex := range reply.Refused {
 			c.refusals[coinIndex] = c.refusals[coinIndex].With(from)
 		}
+		if from == c.request.RootIssuer && len(reply.Roots) == len(c.request.Coins) {
+			c.roots = reply.Roots
+		}
 	}
 	if c.answered.Len() >= g.size.Quorum() || c.waiting == 0 {
 		g.advanceMembers(out, c, now)
@@ -168,10 +181,11 @@ func (g *Gateway) endLateCollections(out *Output, links *flowcontrol.Links, now 
 // advanceMembers sends the tickets of each repair that c covers.
 // Once c is over, it asks all issuers for the others, or sends what there is.
 func (g *Gateway) advanceMembers(out *Output, c *collection, now time.Duration) {
-	remaining, hasQuorum := c.refusals, c.answered.Len() >= g.size.Quorum()
+	end, hasQuorum := 0, c.answered.Len() >= g.size.Quorum()
 	for index, member := range c.members {
-		r, refusals := member.repair, remaining[:c.request.Lengths[index]]
-		remaining = remaining[len(refusals):]
+		start := end
+		end += int(c.request.Lengths[index])
+		r, refusals := member.repair, c.refusals[start:end]
 		if member.attempt != r.attempt {
 			continue
 		}
@@ -179,7 +193,7 @@ func (g *Gateway) advanceMembers(out *Output, c *collection, now time.Duration) 
 		switch {
 		case !c.isOver && (!isCovered || r.asksAll && !c.isLate):
 		case isCovered:
-			g.deliverTickets(out, c, index, refusals, now)
+			g.deliverTickets(out, c, index, start, now)
 		case member.IsObsolete():
 		case !c.isFinal:
 			g.counts.Recollections++
@@ -189,7 +203,7 @@ func (g *Gateway) advanceMembers(out *Output, c *collection, now time.Duration) 
 			g.setState(r, stateNotified, now)
 			g.pushNotice(out, r, now)
 		case hasQuorum:
-			g.deliverTickets(out, c, index, refusals, now)
+			g.deliverTickets(out, c, index, start, now)
 		default:
 			g.queueRequest(r, flowcontrol.ComputeCost(1, len(r.coins)), now)
 		}
@@ -209,11 +223,18 @@ func (g *Gateway) isCovered(r *repair, answered quorum.Set, refusals []quorum.Se
 	return uncoveredCount == 0 || isLarge && !r.asksAll && uncoveredCount <= len(refusals)/maxUncoveredShare
 }
 
-// deliverTickets sends the tickets of member index of c, whose coins have refusals.
-func (g *Gateway) deliverTickets(out *Output, c *collection, index int, refusals []quorum.Set, now time.Duration) {
-	r := c.members[index].repair
+// deliverTickets sends the tickets of member index of c, whose coins begin at index start of its request.
+func (g *Gateway) deliverTickets(out *Output, c *collection, index, start int, now time.Duration) {
+	end := start + int(c.request.Lengths[index])
+	r, refusals, maxSize := c.members[index].repair, c.refusals[start:end], maxRequestedTicketsSize
+	var roots []coin.Root
+	if c.roots != nil {
+		roots = c.roots[start:end]
+	}
 	if r.subscription != nil {
-		refusals = g.dropRefusedCoins(r, c.answered, refusals)
+		refusals, maxSize = g.dropRefusedCoins(r, c.answered, refusals), maxPushedTicketsSize
+	} else if len(refusals) > wire.MaxSmallRepairCoins {
+		maxSize = math.MaxInt
 	}
 	if len(refusals) == 0 {
 		g.setState(r, stateNotified, now)
@@ -222,6 +243,10 @@ func (g *Gateway) deliverTickets(out *Output, c *collection, index int, refusals
 	}
 	ticketed := g.setState(r, stateTicketed, now)
 	r.source, r.issuers, r.tickets = c.source, c.answered, c.buildTickets(r.id, index, refusals)
+	// After a coin was dropped, the roots belong to other indexes.
+	if len(roots) == len(refusals) {
+		r.tickets.SetRoots(roots, maxSize)
+	}
 	if r.subscription != nil {
 		g.pushNotice(out, r, now)
 	} else {

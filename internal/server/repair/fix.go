@@ -69,14 +69,15 @@ func (f *Fix) Merge(other *Fix) bool {
 	return true
 }
 
-// newFix hashes the proofs of request, and verifies its tickets against the resulting tags.
-func newFix(request *wire.Request, self coin.ServerIndex, view *membership.View, claims *ticket.Claims) *Fix {
+// newFix verifies the tickets of request against its tags. They are secrets of the coins' owner, so they
+// also authenticate its ANs. An owner who sends a wrong AN cannot harm a payee, whose ballot may show a token path.
+func newFix(request *wire.Request, view *membership.View, claims *ticket.Claims) *Fix {
 	f, _ := fixPool.Get().(*Fix)
 	f.view, f.deadline = view, math.MaxInt64
 	for index, version := range request.Coins {
 		proof := &request.Proofs[index]
-		tag := coin.BuildTag(proof.Path.ComputeRoot(version, self, proof.Number.DeriveToken()), proof.Memo)
-		f.coins = append(f.coins, claimedCoin{id: version.Coin, record: quorum.Record{Generation: version.Generation, Tag: tag}, number: proof.Number})
+		record := quorum.Record{Generation: version.Generation, Tag: proof.Tag}
+		f.coins = append(f.coins, claimedCoin{id: version.Coin, record: record, number: proof.Number})
 	}
 	f.verifyTickets(request, claims)
 	return f

@@ -40,7 +40,7 @@ func TestAggregatedTicketsAreValidOnlyTogether(t *testing.T) {
 		request, view := buildFixRequest()
 		request.Tickets = test.change(request.Tickets)
 		request.AggregateTickets()
-		if fix := newFix(request, 0, view, new(ticket.Claims)); fix.issuers != test.expected || fix.coins[0].ticketed != test.expected {
+		if fix := newFix(request, view, new(ticket.Claims)); fix.issuers != test.expected || fix.coins[0].ticketed != test.expected {
 			t.Errorf("%s: issuers = %b and ticketed = %b, expected %b", name, fix.issuers, fix.coins[0].ticketed, test.expected)
 		}
 	}

@@ -104,12 +104,15 @@ func (i *Issuer) canIssueTicket(version coin.Version) bool {
 // GetCheckedCount returns for how many coins ValidateTickets has answered.
 func (i *Issuer) GetCheckedCount() uint64 { return i.checkedCount.Load() }
 
-// IssueBoxes sets the Expiry, Boxes and Refused of reply, and returns the number of its tickets. Anyone may
+// IssueBoxes sets the Expiry, Boxes, Refused and Roots of reply, and returns the number of its tickets. Anyone may
 // ask, since only the holder of the covered coins' ANs can open a box. The reply must wait for a sync.
 func (i *Issuer) IssueBoxes(request *wire.IssueRequest, reply *wire.IssueReply, now time.Duration) (ticketCount int) {
 	reply.Expiry, reply.Boxes = ticket.ComputeExpiry(i.getUptime(now)), make([]ticket.Box, len(request.Lengths))
 	context := ticket.BoxContext{Issuer: i.Self, Target: request.Target, Epoch: reply.Epoch, Process: uint32(reply.Process), Expiry: reply.Expiry}
 	key, index := i.Keys[request.Target].Load(), 0
+	if request.RootIssuer == i.Self {
+		reply.Roots = make([]coin.Root, len(request.Coins))
+	}
 	var claims ticket.Claims
 	var numbers ticket.Numbers
 	for listIndex, length := range request.Lengths {
@@ -128,6 +131,9 @@ func (i *Issuer) IssueBoxes(request *wire.IssueRequest, reply *wire.IssueReply, 
 			}
 			if len(claims) == 0 {
 				share = key.DeriveShare(reply.Epoch, version)
+			}
+			if reply.Roots != nil {
+				reply.Roots[index] = state.Record.Tag.GetRoot()
 			}
 			claims, numbers = claims.Add(version.Coin, state.Record), numbers.Add(state.Number)
 		}

@@ -16,11 +16,11 @@ func TestSeparateTicketsAreVerifiedOneByOne(t *testing.T) {
 		"valid tickets":      {func(*wire.Request) {}, 0b110},
 		"one altered MAC":    {func(request *wire.Request) { request.Tickets[0].MAC[0]++ }, 0b100},
 		"one altered expiry": {func(request *wire.Request) { request.Tickets[1].Expiry++ }, 0b010},
-		"another AN":         {func(request *wire.Request) { request.Proofs[0].Number[0]++ }, 0},
+		"another tag":        {func(request *wire.Request) { request.Proofs[0].Tag[0]++ }, 0},
 	} {
 		request, view := buildFixRequest()
 		test.change(request)
-		if fix := newFix(request, 0, view, new(ticket.Claims)); fix.issuers != test.expected || fix.coins[0].ticketed != test.expected {
+		if fix := newFix(request, view, new(ticket.Claims)); fix.issuers != test.expected || fix.coins[0].ticketed != test.expected {
 			t.Errorf("%s: issuers = %b and ticketed = %b, expected %b", name, fix.issuers, fix.coins[0].ticketed, test.expected)
 		}
 	}

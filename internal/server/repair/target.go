@@ -71,7 +71,7 @@ func (t *Target) VerifyFix(request *wire.Request, view *membership.View, claims 
 	if t.pendingCoinCount.Load() >= maxPendingCoins {
 		return nil
 	}
-	fix := newFix(request, t.self, view, claims)
+	fix := newFix(request, view, claims)
 	t.pendingCoinCount.Add(int64(len(fix.coins)))
 	if invalidCount := len(request.Tickets) - fix.issuers.Len(); invalidCount > 0 {
 		t.invalidTicketCount.Add(int64(invalidCount))

@@ -25,9 +25,9 @@ func (r *checkRecorder) SendPeer(peer coin.ServerIndex, message []byte, _ bool) 
 func buildFixRequest() (*wire.Request, *membership.View) {
 	request, view := &wire.Request{Op: wire.OpFix}, &membership.View{}
 	for id := range coin.ID(wire.MaxRequestCoins) {
-		request.Coins, request.Proofs = append(request.Coins, coin.Version{Coin: id, Generation: 1}), append(request.Proofs, wire.Proof{Path: new(coin.Path)})
+		request.Coins, request.Proofs = append(request.Coins, coin.Version{Coin: id, Generation: 1}), append(request.Proofs, wire.Proof{})
 	}
-	digest := newFix(request, 0, view, new(ticket.Claims)).hashClaims(new(ticket.Claims), nil)
+	digest := newFix(request, view, new(ticket.Claims)).hashClaims(new(ticket.Claims), nil)
 	for _, issuer := range []coin.ServerIndex{1, 2} {
 		view.Keys[issuer] = ticket.NewKey([32]byte{byte(issuer)})
 		request.Tickets = append(request.Tickets, wire.Ticket{Issuer: issuer, MAC: view.Keys[issuer].SignTicket(0, 0, digest)})

@@ -30,6 +30,8 @@ const (
 	// forgeryOtherGeneration sends a vote with valid tokens that names the generation after theirs.
 	forgeryOtherGeneration
 	forgeryCount
+	// forgeryWrongNumber sends a fix with valid tickets and an AN that does not belong to the record.
+	forgeryWrongNumber
 )
 
 // attacker sends hand-built requests with the secrets of any wallet, behind the
@@ -142,6 +144,12 @@ func (a *attacker) resolve(step *Step) {
 	}
 }
 
+func (o *ownership) buildWrongNumber(server coin.ServerIndex) coin.AuthenticityNumber {
+	number := o.numbers[server]
+	number[len(number)-1] ^= 1
+	return number
+}
+
 // buildAttackerMemo returns the memo of the attacker's votes for o.
 func (o *ownership) buildAttackerMemo() coin.Memo {
 	seed := o.wallet.getSeed()
@@ -161,7 +169,12 @@ func (a *attacker) findMemo(owner *ownership) (memo coin.Memo) {
 
 func (a *attacker) buildProof(step *Step, op wire.Op, owner *ownership, server coin.ServerIndex) *wire.Request {
 	path := a.getPath(step, owner, server)
-	proof := wire.Proof{Number: owner.numbers[server], Path: &path, Memo: a.findMemo(owner)}
+	root := path.ComputeRoot(owner.version, server, owner.tokens[server])
+	proof := wire.Proof{Number: owner.numbers[server], Path: &path, Tag: coin.BuildTag(root, a.findMemo(owner))}
+	if op == wire.OpFix && step.Forgery == forgeryWrongNumber {
+		proof.Number = owner.buildWrongNumber(server)
+		a.world.checker.wrongNumbers[proof.Number] = true
+	}
 	return &wire.Request{Op: op, Coins: []coin.Version{owner.version}, Proofs: []wire.Proof{proof}}
 }
 

@@ -26,6 +26,8 @@ type checker struct {
 	authorized map[handover]bool
 	// strayRoots holds the roots that the attacker built from mismatched secrets. No wallet owns them.
 	strayRoots map[coin.Root]bool
+	// wrongNumbers holds the ANs that the attacker has sent in the fixes of an owner who harms its own coin.
+	wrongNumbers map[coin.AuthenticityNumber]bool
 
 	// replyOrigins describes each reply frame as its server sent it, and currentReply the one being delivered.
 	replyOrigins map[replyID]replyOrigin
@@ -64,6 +66,7 @@ type coinHistory struct {
 
 func (c *checker) initialize() {
 	c.authorized, c.strayRoots = map[handover]bool{}, map[coin.Root]bool{}
+	c.wrongNumbers = map[coin.AuthenticityNumber]bool{}
 	c.replyOrigins, c.tickets = map[replyID]replyOrigin{}, map[ticketID]issuedTicket{}
 	c.relayed = newRelayHistory()
 	c.queries, c.proposals = map[uint64][]coin.ID{}, map[uint64]*wire.Propose{}

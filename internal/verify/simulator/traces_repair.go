@@ -89,6 +89,13 @@ func buildRepairTraces() []Schedule {
 			presentTickets(s4).spending(2).aggregated().forged(forgeryForeignNumber), awaitFixResult("too_few_tickets"),
 			presentTickets(s4).spending(2).aggregated(), awaitFixResult("pass")),
 
+		newTrace("wrong_numbers_block_payee", 5,
+			// The payer replaces every AN, so no server accepts the payee's token without its path.
+			collectTickets(allOf5, allOf5), wait(settleTime),
+			presentTickets(allOf5).forged(forgeryWrongNumber), awaitFixResult("pass"), wait(settleTime),
+			vote(walletA, 0, allOf5).withoutTokenPaths(), expectStatesAfter(settleTime, "P1 P1 P1 P1 P1"),
+			operate(actionStartWallet, walletA), leakTokens(walletA), awaitOutcome(walletA, "saved")),
+
 		newTrace("fenced_server_issues_tickets", 9,
 			// A is saved on the fast path, and two of its voters are restored.
 			crash(crashPower, s8), start(s8), awaitStates("P1 P1 P1 P1 P1 P1 P1 P1 P1"),

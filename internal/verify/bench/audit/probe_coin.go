@@ -52,7 +52,8 @@ func (a *Auditor) newProbeCoin(target coin.ServerIndex) *probeCoin {
 }
 
 func (o *probeOwner) buildProof(server coin.ServerIndex) wire.Proof {
-	return wire.Proof{Number: o.seed.DeriveNumber(o.version, server), Path: new(o.tree.Path(server))}
+	return wire.Proof{Number: o.seed.DeriveNumber(o.version, server), Path: new(o.tree.Path(server)),
+		Tag: coin.BuildTag(o.tree.Root(), coin.Memo{})}
 }
 
 // askEach returns the replies of servers, in their order, with nil for a missing one.
