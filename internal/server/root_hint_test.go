@@ -39,12 +39,12 @@ func TestRootOfACoinThatNoBoxCoversIsDerived(t *testing.T) {
 	f := newWalletFleet(t, coinCount+1, time.Millisecond)
 	w, isEdited := f.openFracturedWallet(coinCount, 1<<repairTarget), false
 	for _, host := range f.hosts {
-		state := host.node.store.Get(coinCount - 1)
+		state := host.node.store.Get(0)
 		state.HasNumber, state.Number = false, coin.AuthenticityNumber{}
-		host.node.store.Put(coinCount-1, state)
+		host.node.store.Put(0, state)
 	}
 	w.onReply = func(reply *wire.Reply) {
-		if reply.Collect == nil {
+		if reply.Collect == nil || len(reply.Collect.Tickets) < f.size.Quorum() {
 			return
 		}
 		for index, root := range reply.Collect.Roots {

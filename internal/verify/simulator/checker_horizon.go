@@ -48,7 +48,8 @@ func (a *wallet) checkHolding(holding client.Holding, getHandled func(coin.Serve
 		if m.isResumedWithoutOwnID(m.process.view) {
 			continue
 		}
-		if state := &m.process.view.states[getCoinIndex(holding.Coin)]; !owner.isStoredOrSpent(m.index, state) {
+		if state := &m.process.view.states[getCoinIndex(holding.Coin)]; !owner.isStoredOrSpent(m.index, state) &&
+			!w.checker.wrongNumbers[state.Number] {
 			w.fail(ErrSafety, "%v has handled incarnation %d of S%d and relies on it for %v, but its state is %s",
 				a.index, getHandled(m.index), m.index, holding.Version, w.checker.describeState(holding.Coin, state))
 		}
