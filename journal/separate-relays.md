@@ -1,0 +1,99 @@
+# Separate relays
+
+`docs/relays.md` is the operator's page, and `docs/protocol.md` has the rules.
+
+## The problem
+
+With many wallets on many machines, a storm's cost is its number of datagrams, and each passes through the machine of a server that also votes.
+A model that sent only the packets answered 145,000 fixes a second through 25 four-core servers, and 298,000 to 584,000 through 48 separate two-core machines.
+`server/gateway` holds no coin, so it can run elsewhere. **Those are the model's figures. The real relays have not been measured on separate machines.**
+
+## The design
+
+A relay is its operator's gateway on another machine. To a wallet it is still "server 7": every set of servers stays 25 bits wide, and no count of reporters changed.
+
+| Part | Where |
+|---|---|
+| The server's identity key signs the relay's key, addresses and expiry. | `fleet/relay.go`, `daemon/relay_links.go` |
+| The relay dials each server under an ALPN name of its own, and presents the certificate. | `transport/server_links.go`, `transport/relay_connection.go` |
+| A server takes four kinds of messages from it, and divides each operator's allowance. | `server/relaytable` |
+| The relay runs a `gateway.Gateway` on a copy of its own server's view. | `server/relaynode` |
+| A poll is answered with an address and a session. | `server/frontend/separate_relay.go`, `client/subscription/referral.go` |
+| Polls, requests for tickets, fixes and declines for that server follow the session. `client/repair` knows nothing of it. | `client/rpc/separate_relay.go` |
+
+## Departures from the first design
+
+| First design | Built | Why |
+|---|---|---|
+| Both subscriptions may be at relays. | Only the primary is. | Two relays could confirm each other's false recovery, or hide a true one, so their machines would need a server's protection. The backup also has to notice a lost relay, which a server's own link shows. The cost is that half of the idle polls stay on the servers. A storm's datagrams are the primary's, and move. |
+| The server wraps a session key for the relay. | Both derive it: HMAC-SHA256 under the relay's key, of fleet sequence, key coin, expiry and a random salt. | It binds the same values, with 20 bytes in each request instead of 52. The relay stores no session. |
+| The answer to the first poll refers. | Any primary poll that asks for an answer does, unless the wallet has a repair. | Running wallets then move to a new relay within ten polls. A repair's state is at its gateway, and a waking wallet with a known loss saves a round trip. |
+| Relays serve every wallet. | They serve datagrams of wallets with up to 64 coins. | Hosts and large wallets use TCP, and put up to 1,024 coins in a fix, so their packets are not the cost. |
+| A wallet's relays are near it. | Not built. | A wallet still draws its primary at random, and the server chooses among its relays by the subscriber's ID. |
+| A poll lists recent coins after each payment. | So it does again, for a referred wallet. | A ballot extends only a subscription at the server that gets it. Forwarding that to the relay would need an acknowledgement before the vote's reply. The wallet instead sends two polls for each received payment. |
+
+## Options that were rejected on paper
+
+| Option | Problem |
+|---|---|
+| Relays as further peers, with indexes above 24 | Every `quorum.Set` and every array by server would need a second meaning, and one missed check would give a relay a vote. |
+| A relay builds its view from all servers' status | It would need the membership's rules for vouching. A copy of one server's view makes the two one reporter by construction. |
+| Treating a relay's loss as its server's restart | The backup forgets a restart at the wallet's next poll, and a dead relay answers no keepalive. The wallet would be unwatched for up to four minutes. A backup's poll names the relay instead. |
+| A keepalive answer from the relay every time | It would add 130 packets an hour. |
+| An allowance for each relay | An operator with eight relays would get nine minimum shares. |
+
+## Safety
+
+A relay may do anything with what it has. It has its link key, its session key, the sessions' secrets, boxes, sealed fixes and their sealed results, and a view.
+
+1. **It learns no AN and no ticket key.** A link's role is fixed by the handshake, and a relay's link is not in the table of peers, so no heartbeat can be addressed to it.
+   A session's secret is independent of the AN, and the poll that was sealed under the AN goes only to the server. The simulator searches every message to a relay for both secrets.
+2. **It cannot install or read an AN.** A box opens only with the ANs that it covers, and a fix is sealed for the target, which checks the tickets with their issuers on peer links.
+   A replayed fix is the same idempotent request, within the tickets' 30 s.
+3. **It counts toward no quorum.** A server parses only a ping, a status, a request for boxes and pulled fixes from it. None reaches the membership, the votes or a ticket check.
+4. **It cannot make a wallet believe that a coin is repaired, paid or lost.** Its keys open only replies to polls and to requests for tickets. A result is sealed by the target.
+   The wallet takes neither the server's own incarnation number nor the fleet's load from such a reply.
+5. **A false or withheld notice is one server's word.** The backup, which is always a server of another operator, verifies each recovery, and reports one that the relay has withheld.
+   The wallet asks without a notice after three timeouts. The stamp in each referral is the server's, so a relay cannot postpone an audit beyond its session.
+6. **Its load on others is bounded.** Each link has a rate limit. A false count of held coins leaves every other operator, and each sibling, half of an equal share.
+   A relay that keeps changing its ID starts at most one sweep at a time, and never restarts a recovery's.
+
+Two limits remain. A wallet whose backup is the faulty server and whose relay lies has two false reporters, and can miss a lost AN until that server's next direct reply or the next audit.
+The same holds if it meets lying relays of two operators in a row, before its backup has answered. The coin stays spendable meanwhile.
+A relay also sees its subscribers' IP addresses, key coins and recent coins, as their primary server did.
+
+A session lasts an hour, although its key coin may be spent at once. An owner who rotates one coin can so hold more subscriptions at a relay than at a server. A full relay subscribes nobody, and its wallets ask without a notice.
+
+A referral lets a server aim a wallet's polls at any address: at most a few datagrams in five minutes unless that address answers under the session.
+A wallet sends none to a loopback or private address, unless the server itself has one.
+
+## What a failure costs
+
+| Failure | Who notices | Delay |
+|---|---|---|
+| The relay is killed or stopped | Each backup, when the link closes. It pushes for the relay's wallets, and tells them at their next poll. | None for a later recovery. |
+| It is paused or cut off | The same, after 1.25 s without a status. | Up to 1.25 s. |
+| It restarts, or a succession voids its sessions | The wallet, by the hint that answers its next poll. After a restart the backups too, by its ID. | None. |
+| It is lost, and the wallet's backup is the restored server | The wallet, at its next keepalive. The subscription journal does not store the relay's ID, since that needs a new record format. | Up to 25 s, for one in 25 of its wallets. |
+| It pings the servers, but serves no wallet or lies | The backup reports the recovery at the next keepalive, and the wallet's polls time out. | Up to 25 s, plus the timeouts. |
+
+A wallet that has left a relay accepts no referral for five minutes, so a bad relay cannot keep it in a loop.
+
+## What was run
+
+| Run | Result |
+|---|---|
+| 2,019 simulated schedules with relays, from seeds 0 to 29,999 | No violation. 1,005 had a fix through a relay, 853 a reported loss, and 854 a lying relay. Relays stay faulty while the fleet must converge. |
+| Two simulated hours of an idle wallet | It renewed its session twice, and the relays refused no request. This run is not among the tests. |
+| A restore in virtual time, with 1,500 wallets and 50 relays | 3,368 datagrams passed through relays, and 168 through servers. |
+| The same, with every relay falling silent while they held fixes | Every wallet with a backup had repaired within 1.9 s of the loss. |
+| 25 idle servers and 25 relays on two cores | A relay took 1.5% of a core and 25 MB. The servers' CPU time rose by 7%. |
+| `smoke` with 4,000 wallets and 40 changes a second, on two cores, one run each | It healed in 1.7 s without relays, and in 5.3 s with one for each server, both without a violation. The harness found the second run overloaded: 50 processes had two cores. **That shows no gain, and cannot.** |
+
+The repair rate against 0, 1 and 2 relays for each server needs separate machines, and is open. The harness starts a relay on its server's machine, and injects no fault into it.
+
+**Wrong guess: that a relay's link would be up when a peer's is.** A restarted server dials its peers, and no relay. Each relay thus heard of the recovery while it could not reach the target,
+and sent its wallets to the servers that could: 5,807 datagrams through servers and 2,888 through relays, in the run above. A relay now dials as soon as its view shows a new process,
+and holds its notices for up to 2 s. For the same reason a new process calls no relay lost in its first 2 s.
+
+**Found by reading:** each change of a relay's ID restarted the sweep of the subscriptions. One lying relay could have kept every server's sweep from reaching most wallets.
