@@ -9,6 +9,7 @@
 //	ticket-keyed fix    5 | nonce (12) | coin (4) | generation (4) | issuers (4) | ChaCha20-Poly1305 ciphertext
 //	bound request       6 | nonce (12) | key coin (4) | encapsulated key (32) | ChaCha20-Poly1305 ciphertext
 //	bound, without coin 7 | nonce (12) | encapsulated key (32) | ChaCha20-Poly1305 ciphertext
+//	to a separate relay 8 | nonce (12) | key coin (4) | expiry (4) | salt (12) | ChaCha20-Poly1305 ciphertext
 //
 // The request ID is the start of the request's nonce. A request's associated
 // data is its header; a reply's is the request's nonce.
@@ -36,10 +37,11 @@ const (
 )
 
 const (
-	kindReply      = 3
-	kindUnknownKey = 4
-	kindBound      = 6
-	kindCoinless   = 7
+	kindReply        = 3
+	kindUnknownKey   = 4
+	kindBound        = 6
+	kindCoinless     = 7
+	kindRelaySession = 8
 )
 
 const (

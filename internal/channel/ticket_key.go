@@ -14,7 +14,7 @@ const ticketKeyedHeaderSize = nonceEnd + 4 + 4 + 4
 // ticketKeyLabel starts the hash of the shares. No other hash input of the protocol has its first byte.
 const ticketKeyLabel = "Lodestone ticket key v3"
 
-// The directions of a ticket-keyed channel.
+// The directions of a channel.
 const (
 	directionRequest = iota
 	directionReply

@@ -49,6 +49,10 @@ type Poll struct {
 	// Recent holds the coins that the wallet has received last, newest first.
 	// It is a standing request for their tickets.
 	Recent []RecentCoin
+	// AcceptsReferral lets the server answer with a Referral.
+	AcceptsReferral bool
+	// PartnerRelay is the Referral.Relay that has the wallet's primary subscription, in a backup's poll, or 0.
+	PartnerRelay uint32
 }
 
 // RecentCoin is a held coin, and the stamp of its votes.
@@ -99,6 +103,10 @@ type Notice struct {
 	// still to come. A pushed notice has neither.
 	Results []FixResult
 	Held    quorum.Set
+	// IsPartnerRelayLost means that the server has no link to a ready Poll.PartnerRelay.
+	IsPartnerRelayLost bool
+	// Referral, if not nil, replaces the subscription. The answer then has only Serving and Sequence.
+	Referral *Referral
 }
 
 // FixResult is the sealed reply of Target to a fix.
@@ -155,7 +163,8 @@ type RepairNotice struct {
 func (p *Poll) code(c *codec) {
 	codeFixed(c, &p.Subscriber, 4)
 	codeVarint(c, &p.Sequence)
-	c.codeFlags(&p.IsBackup, &p.IsKeepalive, &p.IsLarge)
+	hasPartnerRelay := p.PartnerRelay != 0
+	c.codeFlags(&p.IsBackup, &p.IsKeepalive, &p.IsLarge, &p.AcceptsReferral, &hasPartnerRelay)
 	c.codeServer(&p.Partner)
 	codeVarint(c, &p.Pending)
 	codeVarint(c, &p.Busy)
@@ -173,11 +182,15 @@ func (p *Poll) code(c *codec) {
 		codeVarint(c, &recent.Generation)
 		codeVarint(c, &recent.Stamp)
 	}
+	if hasPartnerRelay {
+		codeFixed(c, &p.PartnerRelay, 4)
+	}
 }
 
 func (n *Notice) code(c *codec) {
 	codeVarint(c, &n.Serving)
-	c.codeFlags(&n.IsSubscribed, &n.NeedsPoll, &n.IsPushed)
+	hasReferral := n.Referral != nil
+	c.codeFlags(&n.IsSubscribed, &n.NeedsPoll, &n.IsPushed, &n.IsPartnerRelayLost, &hasReferral)
 	codeVarint(c, &n.Sequence)
 	codeLength(c, &n.Recoveries, coin.MaxServers)
 	for index := range n.Recoveries {
@@ -200,6 +213,12 @@ func (n *Notice) code(c *codec) {
 		c.codeServer(&result.Target)
 		codeLength(c, &result.Frame, MaxDatagramSize)
 		c.codeBytes(result.Frame)
+	}
+	if hasReferral {
+		if c.decoding {
+			n.Referral = new(Referral)
+		}
+		n.Referral.code(c)
 	}
 }
 
