@@ -256,18 +256,21 @@ func (c *Client) SendOnAnySocket(server coin.ServerIndex, packet []byte, useStre
 	c.send(server, packet, useStream, c.shards[c.fillingShard.Load()])
 }
 
+// selectShard returns the shard of the wallet that sends packet.
+func (c *Client) selectShard(packet []byte) *clientShard {
+	for envelope := range wire.ParseEnvelopes(packet) {
+		return c.shards[envelope.Client%uint32(len(c.shards))]
+	}
+	return c.shards[0]
+}
+
 // send uses datagramShard for datagrams, unless it is nil.
 func (c *Client) send(server coin.ServerIndex, packet []byte, useStream bool, datagramShard *clientShard) {
 	if len(packet) <= wire.PacketHeaderSize || len(packet) > wire.MaxPacketSize {
 		c.dropped.Add(1)
 		return
 	}
-	shard := c.shards[0]
-	for envelope := range wire.ParseEnvelopes(packet) {
-		shard = c.shards[envelope.Client%uint32(len(c.shards))]
-		break
-	}
-	selected := route{useStream: true}
+	shard, selected := c.selectShard(packet), route{useStream: true}
 	if !useStream && !c.options.IsStreamOnly && !isLargePacket(packet) {
 		selected = c.servers[server].path.selectRoute()
 	}

@@ -43,6 +43,8 @@ type clientShard struct {
 	datagrams [][][]byte
 	streams   []*clientStream
 	isClosed  bool
+	// relayDatagrams is the queue of Client.SendToRelay.
+	relayDatagrams []wire.Packet
 }
 
 func newClientShard(client *Client, socket *clientSocket) *clientShard {
@@ -133,6 +135,7 @@ func (s *clientShard) sendDatagrams() {
 			batch = s.sendQueued(&s.serverSockets[server], quorum.Set(0).With(server), batch)
 		}
 		batch = s.sendQueued(&s.sockets, shared, batch)
+		s.sendRelayDatagrams()
 		if s.sockets.current.hasOverflowed {
 			s.openServerSockets()
 		}

@@ -1,6 +1,7 @@
 // Package transport carries packets between wallets and servers over UDP and
 // TCP ([Listener], [Client]), and messages between servers over mutual TLS
-// ([Peers]). No send blocks: each queue is bounded and drops what does not fit,
+// ([Peers]) and from separate relays to servers ([ServerLinks]).
+// No send blocks: each queue is bounded and drops what does not fit,
 // because the protocol retransmits.
 //
 // # Framing

@@ -68,20 +68,36 @@ func Listen(address string, options ListenerOptions) (*Listener, error) {
 	}
 	for _, listener := range l.listeners {
 		local := getAddrPort(listener.Addr())
-		socket, err := listenUDP("udp", net.UDPAddrFromAddrPort(local), &l.counters)
-		if err == nil {
-			l.sockets = append(l.sockets, socket)
-			if local.Addr().IsUnspecified() {
-				err = socket.reportLocalAddresses()
-			} else if len(l.listeners) > 1 {
-				socket.localAddress = local.Addr()
-			}
-		}
-		if err != nil {
+		if err := l.bindSocket(local); err != nil {
 			return nil, errors.Join(err, l.Close())
 		}
 	}
 	return l, nil
+}
+
+// ListenDatagrams is Listen for UDP alone, with the default options. The result has no GetAddress.
+func ListenDatagrams(address netip.AddrPort) (*Listener, error) {
+	l := &Listener{options: ListenerOptions{ReaderCount: min(runtime.GOMAXPROCS(0), maxReaders)}}
+	l.streams.initialize(0, &l.counters)
+	if err := l.bindSocket(address); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+func (l *Listener) bindSocket(local netip.AddrPort) error {
+	socket, err := listenUDP("udp", net.UDPAddrFromAddrPort(local), &l.counters)
+	if err != nil {
+		return err
+	}
+	l.sockets = append(l.sockets, socket)
+	if local.Addr().IsUnspecified() {
+		return socket.reportLocalAddresses()
+	}
+	if len(l.listeners) > 1 {
+		socket.localAddress = local.Addr()
+	}
+	return nil
 }
 
 // GetAddress returns the first bound address.

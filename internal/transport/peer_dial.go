@@ -104,7 +104,22 @@ func (p *Peers) establishConnection(raw *bufferedConnection, secure *tls.Conn, t
 	ctx, cancel := context.WithTimeout(raw.ctx, timeout)
 	defer cancel()
 	stopClosing := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	link, class, connection := p.authenticate(ctx, raw, secure)
+	connection := &peerConnection{raw: raw, secure: secure, handshakeStartedAt: time.Now()}
+	selectCongestionControl(raw.Conn)
+	err := secure.HandshakeContext(ctx)
+	if err == nil && secure.ConnectionState().NegotiatedProtocol == p.getRelayProtocol() {
+		err = p.acceptRelay(raw, secure)
+		if err == nil {
+			stopClosing()
+			return
+		}
+	}
+	if err != nil {
+		p.config.Logger.Debug("peer handshake failed", "address", raw.RemoteAddr().String(), "error", err)
+		_ = raw.Close()
+		return
+	}
+	link, class := p.authenticate(connection)
 	isAdopted := link != nil && stopClosing() && link.adoptConnection(class, connection)
 	if !isAdopted {
 		_ = raw.Close()
@@ -113,32 +128,25 @@ func (p *Peers) establishConnection(raw *bufferedConnection, secure *tls.Conn, t
 
 // authenticate returns a nil link if the connection must be closed. The end with the lower index decides: it
 // sends an empty message on each control connection that it keeps, and the other end waits for that.
-func (p *Peers) authenticate(
-	ctx context.Context, raw *bufferedConnection, secure *tls.Conn,
-) (*peerLink, wire.PeerClass, *peerConnection) {
-	connection := &peerConnection{raw: raw, secure: secure, handshakeStartedAt: time.Now()}
-	selectCongestionControl(raw.Conn)
-	if err := secure.HandshakeContext(ctx); err != nil {
-		p.config.Logger.Debug("peer handshake failed", "address", raw.RemoteAddr().String(), "error", err)
-		return nil, 0, nil
-	}
+func (p *Peers) authenticate(connection *peerConnection) (*peerLink, wire.PeerClass) {
+	raw, secure := connection.raw, connection.secure
 	connection.state = secure.ConnectionState()
 	peer := p.findPeer(connection.state)
 	if peer < 0 { // SetKeys ran during the handshake.
-		return nil, 0, nil
+		return nil, 0
 	}
 	link := p.links[peer]
 	class, isKnown := parseClass(connection.state.ServerName)
 	if !link.checkProtocol(cmp.Or(connection.state.NegotiatedProtocol, raw.refusedProtocol)) || !isKnown {
-		return nil, 0, nil
+		return nil, 0
 	}
 	if class == wire.ClassControl && link.peer < p.config.Self {
 		if _, err := io.ReadFull(secure, make([]byte, prefixSize)); err != nil {
-			return nil, 0, nil
+			return nil, 0
 		}
 	}
 	connection.establishedAt = time.Now()
-	return link, class, connection
+	return link, class
 }
 
 func (l *peerLink) adoptConnection(class wire.PeerClass, connection *peerConnection) bool {

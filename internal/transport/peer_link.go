@@ -199,7 +199,7 @@ func (l *peerLink) serveConnection(connection *peerConnection, queue *writeQueue
 		return connection.raw.writeBatch(connection.secure, batch)
 	})
 	handle := func(messages [][]byte, _ int) {
-		if others := l.takeSuccessions(messages); len(others) > 0 {
+		if others := takeSuccessions(l.peer, messages, p.config.HandleSuccession); len(others) > 0 {
 			p.handle(l.peer, others)
 		}
 	}

@@ -22,32 +22,46 @@ const peerProtocolFormat = "lodestone-peer-%d/%x"
 
 var errUnknownPeer = errors.New("the peer's key is not pinned in the fleet file")
 
-// buildTLSConfig returns the configuration for both ends of a link. The
-// certificate only carries the key: the handshake proves possession of it and
-// findPeer compares it with the pinned keys, so no name or date is checked.
-func (p *Peers) buildTLSConfig() (*tls.Config, error) {
-	config, template := &p.config, new(x509.Certificate)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, config.SigningKey.Public(), config.SigningKey)
+// buildLinkTLSConfig returns the configuration of an end with key, whose VerifyConnection the caller must set.
+// The certificate only carries the key: the handshake proves possession of it, so no name or date is checked.
+func buildLinkTLSConfig(key ed25519.PrivateKey, protocol string) (*tls.Config, error) {
+	template := new(x509.Certificate)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return nil, fmt.Errorf("create the peer certificate: %w", err)
 	}
-	tlsConfig := &tls.Config{
+	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.SigningKey}},
-		NextProtos:                  []string{fmt.Sprintf(peerProtocolFormat, wire.Version, config.Fleet)},
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		NextProtos:                  []string{protocol},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true, // VerifyConnection pins the key.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if p.findPeer(state) < 0 {
-				return errUnknownPeer
-			}
-			return nil
-		},
+	}, nil
+}
+
+// buildTLSConfig returns the configuration for both ends of a link, in which findPeer must know the other's key.
+func (p *Peers) buildTLSConfig() (*tls.Config, error) {
+	protocol := fmt.Sprintf(peerProtocolFormat, wire.Version, p.config.Fleet)
+	tlsConfig, err := buildLinkTLSConfig(p.config.SigningKey, protocol)
+	if err != nil {
+		return nil, err
+	}
+	// A relay's key is verified against the certificate that follows the handshake.
+	relayConfig := tlsConfig.Clone()
+	relayConfig.NextProtos = []string{p.getRelayProtocol()}
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		if p.findPeer(state) < 0 {
+			return errUnknownPeer
+		}
+		return nil
 	}
 	// Negotiating no protocol lets the handshake authenticate a peer of another release, which checkProtocol then refuses.
 	tlsConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if p.config.AcceptRelay != nil && slices.Equal(hello.SupportedProtos, relayConfig.NextProtos) {
+			return relayConfig, nil
+		}
 		connection, ok := hello.Conn.(*bufferedConnection)
 		if !ok || len(hello.SupportedProtos) == 0 || slices.Contains(hello.SupportedProtos, tlsConfig.NextProtos[0]) {
 			return tlsConfig, nil

@@ -40,6 +40,8 @@ type PeerConfig struct {
 	Successions [][]byte
 	// HandleSuccession, if not nil, receives each of a peer's Successions, before any message that the peer wrote later.
 	HandleSuccession func(from coin.ServerIndex, text []byte)
+	// AcceptRelay, if not nil, admits the connections of separate relays. They are never peers.
+	AcceptRelay RelayAcceptor
 	// Linger is the longest that a message which is not urgent waits for others
 	// to share its write. It is DefaultLinger if zero.
 	Linger time.Duration

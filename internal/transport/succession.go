@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // maxSuccessionSize is twice the size of the largest valid succession.
@@ -44,13 +46,12 @@ func (l *peerLink) isPinned(connection *peerConnection) bool {
 	return l.peers.findPeer(connection.state) == int(l.peer)
 }
 
-// takeSuccessions passes the successions among messages to PeerConfig.HandleSuccession, and returns the other messages.
-func (l *peerLink) takeSuccessions(messages [][]byte) [][]byte {
-	handle := l.peers.config.HandleSuccession
+// takeSuccessions passes the successions among the messages of server from to handle, and returns the others.
+func takeSuccessions(from coin.ServerIndex, messages [][]byte, handle func(coin.ServerIndex, []byte)) [][]byte {
 	return slices.DeleteFunc(messages, func(message []byte) bool {
 		isSuccession := handle != nil && isControlPacket(message, kindSuccession) && len(message) <= maxSuccessionSize
 		if isSuccession {
-			handle(l.peer, message[controlHeaderSize:])
+			handle(from, message[controlHeaderSize:])
 		}
 		return isSuccession
 	})

@@ -1,0 +1,164 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/wire"
+)
+
+// ServerLinkConfig describes the links of one separate relay. Its functions run concurrently.
+type ServerLinkConfig struct {
+	Fleet      coin.FleetID
+	SigningKey ed25519.PrivateKey
+	// ServerCount is the number of links. GetServer returns the current peer address and identity key of server.
+	ServerCount int
+	GetServer   func(server coin.ServerIndex) (address string, key ed25519.PublicKey)
+	// GetCertificate returns the first message of each connection.
+	GetCertificate func() []byte
+	// HandleSuccession is as in PeerConfig, and must not be nil.
+	HandleSuccession func(from coin.ServerIndex, text []byte)
+	// Logger receives link events. It may be nil.
+	Logger *slog.Logger
+}
+
+// ServerLinks keeps one mutual-TLS connection from a separate relay to each server. Only the relay dials.
+// Messages arrive in order, with gaps where a queue overflowed or a connection was lost.
+type ServerLinks struct {
+	counters
+	config      ServerLinkConfig
+	tlsConfig   *tls.Config
+	connections [coin.MaxServers]atomic.Pointer[RelayConnection]
+	resolver    resolver
+	// cancelDials ends each link's current dial or backoff.
+	cancelDials [coin.MaxServers]atomic.Pointer[context.CancelFunc]
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewServerLinks returns links that drop every message until Start.
+func NewServerLinks(config ServerLinkConfig) (*ServerLinks, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	tlsConfig, err := buildLinkTLSConfig(config.SigningKey, fmt.Sprintf(relayProtocolFormat, wire.Version, config.Fleet))
+	if err != nil {
+		return nil, err
+	}
+	l := &ServerLinks{config: config, tlsConfig: tlsConfig}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.resolver.ctx, l.resolver.lookUp = l.ctx, LookUpHost
+	return l, nil
+}
+
+// Start connects the links and calls handle with each batch of messages until Close.
+// Calls for one server never overlap. handle must not retain messages.
+func (l *ServerLinks) Start(handle func(from coin.ServerIndex, messages [][]byte)) {
+	for server := range coin.ServerIndex(l.config.ServerCount) {
+		l.goroutines.Go(func() {
+			for l.ctx.Err() == nil {
+				ctx, cancel := context.WithCancel(l.ctx)
+				l.cancelDials[server].Store(&cancel)
+				l.maintainLink(ctx, server, handle)
+			}
+		})
+	}
+}
+
+// Redial makes the link to server dial at once, unless it has a connection.
+func (l *ServerLinks) Redial(server coin.ServerIndex) {
+	if cancel := l.cancelDials[server].Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
+// maintainLink dials server whenever the link has no connection, until ctx ends. A connection outlasts ctx.
+func (l *ServerLinks) maintainLink(
+	ctx context.Context, server coin.ServerIndex, handle func(coin.ServerIndex, [][]byte),
+) {
+	var dialer redialer
+	var host *hostAddress
+	for delay := (backoff{}); ; {
+		attemptedAt := readClock()
+		if address, _ := l.config.GetServer(server); host == nil || host.text != address {
+			host = l.resolver.newHostAddress(address)
+		}
+		dialed := dialer.dialHost(ctx, host, dialTimeout)
+		err, hasReceived := dialed.err, false
+		if err == nil {
+			err = l.serveConnection(server, dialed, func(messages [][]byte) {
+				hasReceived = true
+				handle(server, messages)
+			})
+		}
+		switch {
+		case l.ctx.Err() != nil:
+		case hasReceived && readClock()-attemptedAt > minSettleTime:
+			l.config.Logger.Info("server disconnected", "peer", server, "error", err)
+			delay, attemptedAt = backoff{}, readClock()
+		default:
+			l.config.Logger.Debug("no link to a server", "peer", server, "error", err)
+		}
+		if !delay.wait(ctx, attemptedAt) {
+			return
+		}
+	}
+}
+
+// serveConnection returns when the connection of dialed has ended, or has stopped being that of server's key.
+func (l *ServerLinks) serveConnection(server coin.ServerIndex, dialed dialResult, handle func([][]byte)) error {
+	raw := newBufferedConnection(l.ctx, dialed.connection)
+	defer raw.Close()
+	selectCongestionControl(raw.Conn)
+	config := l.tlsConfig.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if _, key := l.config.GetServer(server); !key.Equal(state.PeerCertificates[0].PublicKey) {
+			return errUnknownPeer
+		}
+		return nil
+	}
+	secure := tls.Client(raw, config)
+	ctx, cancel := context.WithTimeout(raw.ctx, minHandshakeTimeout+2*dialed.handshakeDuration)
+	defer cancel()
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	state := secure.ConnectionState()
+	if state.NegotiatedProtocol != config.NextProtos[0] {
+		return fmt.Errorf("the server does not accept protocol %s", config.NextProtos[0])
+	}
+	connection := newRelayConnection(raw, secure, &l.counters)
+	connection.Send(l.config.GetCertificate(), true)
+	l.connections[server].Store(connection)
+	defer l.connections[server].Store(nil)
+	return connection.serve(func() []byte { return nil }, func(messages [][]byte) {
+		messages = takeSuccessions(server, messages, l.config.HandleSuccession)
+		if config.VerifyConnection(state) != nil {
+			connection.Close()
+		} else if len(messages) > 0 {
+			handle(messages)
+		}
+	})
+}
+
+// Send is RelayConnection.Send on the link to server. It drops message while that has no connection.
+func (l *ServerLinks) Send(server coin.ServerIndex, message []byte, urgent bool) {
+	if connection := l.connections[server].Load(); connection != nil {
+		connection.Send(message, urgent)
+	} else {
+		l.dropped.Add(1)
+	}
+}
+
+// Close closes every link and waits until no call of the handler is running.
+func (l *ServerLinks) Close() {
+	l.cancel()
+	l.goroutines.Wait()
+}
