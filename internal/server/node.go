@@ -16,6 +16,7 @@ import (
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/relaytable"
 	"example.com/lodestone/internal/server/repair"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/store"
@@ -33,6 +34,7 @@ type Node struct {
 	writer   *writer
 	outbox   *outbox.Outbox
 	relay    *relay.Relay
+	relays   *relaytable.Table
 	gateway  *gateway.Gateway
 	issuer   *repair.Issuer
 	target   *repair.Target
@@ -57,6 +59,8 @@ func NewNode(config Config) (*Node, error) {
 	var secret [32]byte
 	random.Fill(secret[:])
 	n.relay = relay.New(config.Self, config.Size, config.Host, uint32(random.Uint64()))
+	n.relays = relaytable.New(config.Self, config.Host)
+	n.relay.SeparateRelays = n.relays
 	n.gateway = gateway.New(gateway.Config{
 		Self: config.Self, Size: config.Size, Clock: shared.Clock, Forwarder: n.relay, Seed: secret,
 	})
@@ -66,7 +70,7 @@ func NewNode(config Config) (*Node, error) {
 	n.writer = newWriter(config, members, n.relay, n.outbox, random)
 	n.frontend = frontend.New(frontend.Config{
 		Self: config.Self, Size: config.Size, ChannelKey: config.ChannelKey, Network: config.Host, Random: random, Store: config.Store,
-		Members: shared, Relay: n.relay, Outbox: n.outbox, Gateway: n.gateway,
+		Members: shared, Relay: n.relay, Relays: n.relays, Outbox: n.outbox, Gateway: n.gateway,
 		Issuer: n.issuer, Target: n.target, Writer: n.writer,
 		StartWorker: config.StartWorker, ObserveLatency: config.Observer.PeerLatency,
 	})

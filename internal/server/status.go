@@ -8,6 +8,7 @@ import (
 	"example.com/lodestone/internal/server/frontend"
 	"example.com/lodestone/internal/server/gateway"
 	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/relaytable"
 	"example.com/lodestone/internal/server/transfer"
 	"example.com/lodestone/internal/store"
 )
@@ -68,6 +69,9 @@ type Status struct {
 	UnsyncedMessages, PendingFixCoins, PendingQueryCoins int
 	Gateway                                              gateway.Counts
 	Counters                                             Counters
+	// Relays describes this server's separate relays, and RelayLinks counts those of all servers that are linked.
+	Relays     []relaytable.Description
+	RelayLinks int
 }
 
 // GetStatus returns the current Status.
@@ -77,6 +81,7 @@ func (n *Node) GetStatus() Status {
 	counters.FrontendCounters, counters.TicketsChecked = n.frontend.GetCounters(), n.issuer.GetCheckedCount()
 	status.PendingFixCoins, counters.TicketsInvalid = n.target.GetCounts()
 	counters.RelayedFrames, counters.DroppedFrames = n.relay.GetCounts()
+	status.Relays, status.RelayLinks = n.relays.DescribeRelays()
 	n.writer.fillStatus(&status)
 	return status
 }

@@ -12,6 +12,8 @@ type Counters struct {
 	TicketsIssued, UnknownKeyFrames          uint64
 	MalformedRequests, MalformedPeerMessages uint64
 	RateLimitedFrames, BusyReplies           uint64
+	// Referrals counts the polls that were answered with the address of a separate relay.
+	Referrals uint64
 }
 
 func (c *Counters) add(other *Counters) {
@@ -23,5 +25,6 @@ func (c *Counters) add(other *Counters) {
 	c.MalformedRequests += other.MalformedRequests
 	c.MalformedPeerMessages += other.MalformedPeerMessages
 	c.RateLimitedFrames += other.RateLimitedFrames
+	c.Referrals += other.Referrals
 	c.BusyReplies += other.BusyReplies
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server/flowcontrol"
+	"example.com/lodestone/internal/server/relaytable"
 	"example.com/lodestone/internal/server/route"
 )
 
@@ -70,16 +71,19 @@ func (f *Frontend) tickDeferredFixes() {
 	})
 }
 
-// updateAllowances returns the allowance of each relay. A deferred fix is unanswered, but loads
+// updateAllowances returns the allowance of each operator, for its server and its separate relays together.
+// A deferred fix is unanswered, but loads
 // no queue, so it counts neither toward the regulated allowance nor as a coin that its relay holds.
 func (f *Frontend) updateAllowances(
-	b *requestBatch, load flowcontrol.Load, links *flowcontrol.Links,
+	b *requestBatch, load flowcontrol.Load, links *flowcontrol.Links, separate *relaytable.Summary,
 ) (allowances [coin.MaxServers]uint32) {
 	deferredCounts, totalCount := f.fixes.deferred.GetCoinCounts()
 	for relay, count := range deferredCounts {
-		links[relay].Repair.HeldCoins -= min(uint32(count), links[relay].Repair.HeldCoins)
+		heldCount := min(uint64(links[relay].Repair.HeldCoins)+separate.HeldCoins[relay], math.MaxUint32)
+		links[relay].Repair.HeldCoins = uint32(heldCount - min(uint64(count), heldCount))
 	}
-	allowances, f.flow.isPulling = f.flow.allowance.Update(load, links, b.view.Serving&f.others, b.now)
+	operators := (b.view.Serving | separate.Operators) & f.others
+	allowances, f.flow.isPulling = f.flow.allowance.Update(load, links, operators, b.now)
 	if !f.getProgress(b).AcceptsFixes || totalCount > maxDeferredCoins {
 		return [coin.MaxServers]uint32{}
 	}

@@ -21,6 +21,7 @@ import (
 	"example.com/lodestone/internal/server/outbox"
 	"example.com/lodestone/internal/server/overload"
 	"example.com/lodestone/internal/server/relay"
+	"example.com/lodestone/internal/server/relaytable"
 	"example.com/lodestone/internal/server/repair"
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/store"
@@ -51,6 +52,7 @@ type Config struct {
 	Store      *store.Store
 	Members    *membership.Shared
 	Relay      *relay.Relay
+	Relays     *relaytable.Table
 	Outbox     *outbox.Outbox
 	Gateway    *gateway.Gateway
 	Issuer     *repair.Issuer

@@ -29,6 +29,7 @@ func (f *Frontend) tickOverload(b *requestBatch) {
 	own.SyncDelay = f.syncMeter.Update(f.config.Store.Position(), f.config.Outbox.GetDurablePosition(), b.now)
 	sample.AddServer(own)
 	f.config.Relay.AnnounceOverload(own)
+	f.flow.overload = own
 	f.gate.Update(sample, b.now)
 }
 

@@ -14,6 +14,7 @@ import (
 	"example.com/lodestone/internal/server/gateway"
 	"example.com/lodestone/internal/server/membership"
 	"example.com/lodestone/internal/server/outbox"
+	"example.com/lodestone/internal/server/relaytable"
 	"example.com/lodestone/internal/server/route"
 	"example.com/lodestone/internal/wire"
 )
@@ -22,6 +23,8 @@ import (
 type repairFlow struct {
 	allowance *flowcontrol.Allowance
 	isPulling bool
+	// overload is the status of the previous Tick.
+	overload wire.OverloadStatus
 	// gatewayView caches the result of getGatewayView.
 	gatewayView atomic.Pointer[gateway.View]
 }
@@ -42,15 +45,27 @@ func (f *Frontend) getGatewayView(view *membership.View) *gateway.View {
 // tickRepairs advances the gateway, and tells each peer what it may send.
 func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	links, peers := f.config.Relay.GetDelays(), b.view.Serving&f.others
+	separate := f.config.Relays.Summarize(b.now)
+	f.config.Gateway.SetRelays(&separate.Ready, b.now)
 	report := f.config.Gateway.Tick(&b.repairs, f.getGatewayView(b.view), &links, f.flow.isPulling, b.now)
-	allowances := f.updateAllowances(b, report.Load, &links)
+	announcement := relaytable.Announcement{Queueing: report.Load.Queueing, Overload: f.flow.overload}
+	for peer := range peers.Members() {
+		announcement.ServerHeldCoins[peer] = links[peer].Repair.HeldCoins
+	}
+	announcement.Allowances = f.updateAllowances(b, report.Load, &links, &separate)
 	status := wire.RepairStatus{
 		Process: b.view.Processes[f.config.Self], Epoch: b.view.Epoch, Issuers: peers, ServingDelay: servingDelay,
-		Targets: report.Targets, IsBacklogged: report.IsBacklogged, IsLagging: report.IsLagging,
+		Targets: report.Targets, IsBacklogged: report.IsBacklogged || separate.IsBacklogged,
+		IsLagging: report.IsLagging || separate.IsLagging,
 	}
 	for peer := range peers.Members() {
 		status.RoundTrips[peer] = uint8(min(links[peer].RoundTrip/wire.RoundTripUnit, math.MaxUint8))
 	}
+	announcement.Status = status
+	if separate.Operators.Has(f.config.Self) {
+		announcement.View = f.buildRelayView(b)
+	}
+	allowances := f.config.Relays.Tick(&separate, &announcement, b.now)
 	for peer := range f.others.Members() {
 		status.Allowance, status.HeldCoins = allowances[peer], report.HeldCoins[peer]
 		f.config.Relay.Announce(peer, report.Load.Queueing, status)
@@ -69,16 +84,25 @@ func (f *Frontend) handleRepairBundles(b *requestBatch) {
 	}
 }
 
-// answerIssueRequest issues tickets only while this server serves in the epoch of request, and answers once their records are synced.
-func (f *Frontend) answerIssueRequest(b *requestBatch, from coin.ServerIndex, request *wire.IssueRequest) {
+// issueBoxes returns the reply for submitBoxes, or nil if the outbox is full.
+// It has tickets only while this server serves in the epoch of request.
+func (f *Frontend) issueBoxes(b *requestBatch, request *wire.IssueRequest) *wire.IssueReply {
 	self, view := f.config.Self, f.config.Members.GetView()
 	reply := &wire.IssueReply{Exchange: wire.Exchange{ID: request.ID, Epoch: view.Epoch}, Process: view.Processes[self]}
 	if f.config.Outbox.IsFull() {
-		return
+		return nil
 	}
 	//safeguard:true relay-boxes-need-issuer-epoch view.Epoch == request.Epoch
 	if view.Serving.Has(self) && view.Epoch == request.Epoch && f.others.Has(request.Target) {
 		b.counters.TicketsIssued += uint64(f.config.Issuer.IssueBoxes(request, reply, f.config.Network.Now()))
+	}
+	return reply
+}
+
+func (f *Frontend) answerIssueRequest(b *requestBatch, from coin.ServerIndex, request *wire.IssueRequest) {
+	self, reply := f.config.Self, f.issueBoxes(b, request)
+	if reply == nil {
+		return
 	}
 	message := outbox.Message{Peer: from, IsUrgent: true}
 	if from == self {
@@ -90,6 +114,11 @@ func (f *Frontend) answerIssueRequest(b *requestBatch, from coin.ServerIndex, re
 	} else {
 		message.Data = wire.EncodePeerMessage(reply)
 	}
+	f.submitBoxes(message)
+}
+
+// submitBoxes sends message once the records that its boxes cover are synced.
+func (f *Frontend) submitBoxes(message outbox.Message) {
 	//safeguard:replace relay-boxes-wait-for-sync f.config.Store.Position() => 0
 	f.config.Outbox.SubmitMessages(f.config.Store.Position(), []outbox.Message{message})
 }

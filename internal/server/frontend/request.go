@@ -267,7 +267,7 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 	case request.Op == wire.OpFreeIDs:
 		reply.IDRuns = f.freeIDs.ListRuns(f.config.Store, request.FreeIDs)
 	case request.Op == wire.OpPoll:
-		reply.Notice = f.config.Gateway.HandlePoll(request.Poll, &sender, f.getGatewayView(b.view), b.now)
+		reply.Notice = f.servePoll(b, &sender)
 	case request.Op == wire.OpCollect:
 		f.serveCollect(b, &sender, header.Nonce)
 		b.counters.Requests[request.Op]++

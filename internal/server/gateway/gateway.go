@@ -106,6 +106,7 @@ type Gateway struct {
 	// It could have helped a further one since assistedAt.
 	assisted   quorum.Set
 	assistedAt time.Duration
+	relays     relayTracker
 	// unjournaled holds the subscriptions for the next TakeRecords.
 	unjournaled []*subscription
 

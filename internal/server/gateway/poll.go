@@ -60,7 +60,7 @@ func (g *Gateway) hasNews(notice *wire.Notice, poll *wire.Poll) bool {
 	isNews := func(recovery wire.Recovery) bool {
 		return !poll.IsBackup || poll.Stamps.IsAtRisk(recovery.Server, recovery.Horizon)
 	}
-	return notice.NeedsPoll || slices.ContainsFunc(notice.Recoveries, isNews)
+	return notice.NeedsPoll || notice.IsPartnerRelayLost || slices.ContainsFunc(notice.Recoveries, isNews)
 }
 
 // subscribe renews and returns the subscription of origin, and completes notice.
@@ -80,7 +80,7 @@ func (g *Gateway) subscribe(
 	if s.isRestored || s.subscriber != poll.Subscriber || s.sequence < poll.Sequence {
 		renewed = s
 		// The wallet keeps a keepalive open only until its next poll.
-		isUnknown := s.isRestored || s.polledAt == 0 || s.subscriber != poll.Subscriber ||
+		isUnknown := s.isRestored || s.isReleased || s.polledAt == 0 || s.subscriber != poll.Subscriber ||
 			s.path.Endpoint != origin.Route.Endpoint
 		s.needsPoll = poll.IsKeepalive && (s.needsPoll || isUnknown)
 		notice.NeedsPoll = s.needsPoll
@@ -91,6 +91,7 @@ func (g *Gateway) subscribe(
 	if poll.Cookie == notice.Cookie && s.path.Endpoint == origin.Route.Endpoint && !s.path.IsProven {
 		s.path.IsProven, s.roundTrip = true, now-s.polledAt
 	}
+	notice.IsPartnerRelayLost = g.hasLostPartnerRelay(s)
 	g.queueSubscription(s, priorityNormal)
 	if poll.IsKeepalive || s.path.Endpoint != origin.Route.Endpoint || s.sequence != poll.Sequence {
 		return renewed
@@ -131,6 +132,7 @@ func (g *Gateway) renewSubscription(s *subscription, poll *wire.Poll, origin *ro
 	}
 	s.isBackup, s.partner, s.isLarge, s.stamps = poll.IsBackup, poll.Partner, poll.IsLarge, stamps
 	s.isRestored, s.hasOpenRepair = false, hasOpenRepair
+	s.isReleased, s.partnerRelay = false, poll.PartnerRelay
 	clear(s.recent[copy(s.recent[:], poll.Recent):])
 	g.noteRenewal(s)
 }
@@ -200,7 +202,8 @@ func (g *Gateway) CoverBallot(
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	first := g.subscriptions.bySender[sender(keyCoin)]
-	if first == nil || first.isRestored || handledSum < g.view.sumIncarnations() {
+	if first == nil || first.isRestored || first.isReleased && first.twin == nil ||
+		handledSum < g.view.sumIncarnations() {
 		return 0
 	}
 	covered := g.clock.GetStamp(now) + stampSlack
@@ -219,12 +222,18 @@ func (g *Gateway) CoverBallot(
 
 // isInCharge reports whether s is a primary subscription of this process, or its partner is lost.
 func (g *Gateway) isInCharge(s *subscription) bool {
+	if g.hasLostPartnerRelay(s) {
+		return true
+	}
 	//safeguard:replace backup-subscription-takes-over || !g.view.Serving.Has(s.partner) || g.hasPartnerRestarted(s) =>
 	return !s.isBackup && !s.isRestored || !g.view.Serving.Has(s.partner) || g.hasPartnerRestarted(s)
 }
 
 // findActiveTargets returns the targets for which s may get notices.
 func (g *Gateway) findActiveTargets(s *subscription) quorum.Set {
+	if s.isReleased {
+		return 0
+	}
 	if g.isInCharge(s) || g.assisted.Has(s.partner) && !s.isRestored {
 		return g.size.All()
 	}

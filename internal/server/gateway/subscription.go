@@ -45,6 +45,10 @@ type subscription struct {
 	isRestored, isUnjournaled bool
 	// needsPoll means that session is that of a keepalive, so that the wallet must send another poll.
 	needsPoll bool
+	// isReleased means that the wallet was referred to a separate relay after its latest poll here.
+	isReleased bool
+	// partnerRelay is the wire.Poll.PartnerRelay.
+	partnerRelay uint32
 	// partnerProcess is the process of partner that has the wallet's other subscription, or 0 if that is unknown.
 	partnerProcess uint64
 	stamps         wire.Stamps

@@ -33,8 +33,16 @@ type Inbound struct {
 	FixReplies []wire.RelayedFrame
 }
 
+// SeparateRelays sends the reply to a fix whose path has a RelaySlot.
+type SeparateRelays interface {
+	SendFixReply(path *route.Route, reply wire.RelayedFrame)
+}
+
 // Relay routes the wallet frames of one server. It is safe for concurrent use.
 type Relay struct {
+	// SeparateRelays is set before the first route with a RelaySlot.
+	SeparateRelays SeparateRelays
+
 	ownSyncDelay atomic.Uint32
 	self         coin.ServerIndex
 	others       quorum.Set
@@ -234,6 +242,10 @@ func (r *Relay) SendReplies(replies []route.Reply) {
 			}
 			if path.Kind == route.PeerRepair && path.HasPassed {
 				relayed.Kind = wire.RelayedPassedFixReply
+			}
+			if path.RelaySlot != 0 {
+				r.SeparateRelays.SendFixReply(path, relayed)
+				continue
 			}
 			r.links[path.Peer].addFrames(relayed)
 			out.changedLinks = out.changedLinks.With(path.Peer)

@@ -34,6 +34,8 @@ type Route struct {
 	Peer         coin.ServerIndex
 	// HasPassed means that the reply on a PeerRepair route refuses no coin.
 	HasPassed bool
+	// RelaySlot is 0 unless a separate relay of Peer has forwarded the fix, and otherwise tells its relays apart.
+	RelaySlot uint8
 }
 
 // NewDirect returns the route of a frame of up to maxFrameSize bytes to client at endpoint.

@@ -1,0 +1,27 @@
+package server
+
+import "example.com/lodestone/internal/server/relaytable"
+
+// RelayLink is the link of one separate relay to a Node.
+type RelayLink struct {
+	node *Node
+	link *relaytable.Link
+}
+
+// AddRelay returns the link for connection, whose certificate the host has verified.
+// It fails if the operator has too many relays.
+func (n *Node) AddRelay(connection relaytable.Connection) (*RelayLink, error) {
+	link, err := n.relays.AddLink(connection)
+	if err != nil {
+		return nil, err
+	}
+	return &RelayLink{n, link}, nil
+}
+
+// HandleMessages handles messages that arrived on the connection. It does not retain them.
+func (l *RelayLink) HandleMessages(messages [][]byte) {
+	l.node.frontend.HandleRelayMessages(l.link, messages)
+}
+
+// Close follows the end of the connection.
+func (l *RelayLink) Close() { l.node.relays.RemoveLink(l.link) }
