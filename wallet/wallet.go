@@ -23,6 +23,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/group"
 	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/fileowner"
@@ -73,9 +74,10 @@ type Wallet struct {
 	restoreFailure *restoreFailure
 }
 
-// clientHost implements client.Host.
+// clientHost implements client.Host and engine.RelayHost.
 type clientHost struct {
 	group.Network
+	engine.RelayHost
 	*operation.Machine
 }
 
@@ -94,10 +96,11 @@ func (w *Wallet) connectClient(clientID uint32, entries iter.Seq[client.Entry]) 
 	h := w.host
 	w.repairs.wallet = w
 	config := h.connection.BuildConfig(clientID, w.store.Seed)
-	config.Host, config.Observer = clientHost{h.connection, &w.operations}, walletObserver{&h.answers, &w.repairs}
+	config.Host = clientHost{h.connection, h.connection, &w.operations}
+	config.Observer = walletObserver{&h.answers, &w.repairs}
 	config.ForEach = runInParallel
 	if h.database.IsHost && !w.isPayout {
-		config.Host = clientHost{walletnet.AccountNetwork{Connection: h.connection}, &w.operations}
+		config.Host = clientHost{walletnet.AccountNetwork{Connection: h.connection}, h.connection, &w.operations}
 		config.Observer = hostedObserver{walletObserver{&h.answers, &w.repairs}}
 		w.client = client.NewAccount(config, h.group.Load(), clientID, entries)
 	} else {

@@ -3,6 +3,7 @@ package walletnet
 
 import (
 	"errors"
+	"net/netip"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -125,6 +126,11 @@ func (c *Connection) AfterFunc(delay time.Duration, callback func()) client.Time
 // Send implements client.Host.
 func (c *Connection) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	c.GetTransport().Send(server, packet, useStream)
+}
+
+// SendToRelay implements engine.RelayHost.
+func (c *Connection) SendToRelay(server coin.ServerIndex, address netip.AddrPort, packet []byte) {
+	c.GetTransport().SendToRelay(server, address, packet)
 }
 
 // AccountNetwork is a shared Connection for a wallet that has no subscription of its own, and so no constant address.

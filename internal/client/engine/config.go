@@ -2,6 +2,7 @@ package engine
 
 import (
 	"io"
+	"net/netip"
 	"time"
 
 	"example.com/lodestone/internal/client/admission"
@@ -29,6 +30,12 @@ type Host interface {
 	// once they are synced or have failed. If done is nil, the entries are hints
 	// that may wait for a later sync. The host owns entries afterwards.
 	Append(entries []ledger.Entry, done func(error))
+}
+
+// RelayHost is a Host that can reach separate relays. A wallet on another Host accepts no referral.
+type RelayHost interface {
+	// SendToRelay is Host.Send for a datagram to the relay of server at address.
+	SendToRelay(server coin.ServerIndex, address netip.AddrPort, packet []byte)
 }
 
 // Config describes one run of one wallet.

@@ -35,6 +35,8 @@ type Engine struct {
 	Size   quorum.Size
 	// IsStarted means that the wallet works without a running operation, from Client.Start to Client.Stop.
 	IsStarted bool
+	// IsRepairing means that a repair.Manager runs, because the wallet is started or a caller awaits a repair.
+	IsRepairing bool
 	// The durable state of Ledger is changed only by Commit.
 	Ledger ledger.Ledger
 	// Jitter supplies the random values that need not be secret.

@@ -40,13 +40,14 @@ func (m *Manager) Init(caller *rpc.Caller) {
 
 // updateRunning runs the components while Start or a Repair needs them.
 func (m *Manager) updateRunning(firstPollDelay time.Duration) {
-	e, wasRunning := m.scheduler.rpc.Engine, m.verifier.isRunning
-	m.verifier.isRunning = e.GetCloseError() == nil && (e.IsStarted || len(m.operations) > 0)
+	e := m.scheduler.rpc.Engine
+	wasRunning := e.IsRepairing
+	e.IsRepairing = e.GetCloseError() == nil && (e.IsStarted || len(m.operations) > 0)
 	if m.membership != nil {
 		m.updateDemand()
 		return
 	}
-	if !m.verifier.isRunning {
+	if !e.IsRepairing {
 		m.cancelPushes(e.Size.All())
 		m.scheduler.Stop()
 		m.subscriber.Stop()
@@ -106,7 +107,7 @@ func (m *Manager) Stop() {
 // If ids has any coins, no other has become unconfirmed or been included.
 func (m *Manager) ScheduleRepair(targets quorum.Set, ids ...coin.ID) {
 	switch {
-	case !m.verifier.isRunning:
+	case !m.scheduler.rpc.Engine.IsRepairing:
 		return
 	case m.membership == nil:
 		m.scheduler.schedule(targets)

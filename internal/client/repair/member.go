@@ -47,7 +47,8 @@ func (m *Manager) JoinGroup(group Group, account uint32) {
 
 // updateDemand makes the Group run while a Repair does.
 func (m *Manager) updateDemand() {
-	if hasDemand := m.verifier.isRunning && len(m.operations) > 0; hasDemand != m.membership.hasDemand {
+	hasDemand := m.scheduler.rpc.Engine.IsRepairing && len(m.operations) > 0
+	if hasDemand != m.membership.hasDemand {
 		m.membership.hasDemand = hasDemand
 		if hasDemand {
 			m.membership.group.AddDemand(1)
@@ -128,7 +129,7 @@ func (m *Manager) RecheckCoins(versions []coin.Version, servers quorum.Set, areS
 	}
 	//safeguard:drop host-stores-refused-coin-in-its-account
 	e.Commit(entries, nil)
-	if m.verifier.isRunning {
+	if m.scheduler.rpc.Engine.IsRepairing {
 		m.verifier.checkRefusedCoins(ids, rpc.Path{})
 		m.handleProgress(0, nil)
 	}

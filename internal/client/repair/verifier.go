@@ -22,7 +22,6 @@ type verifier struct {
 	excluded map[coin.ID]struct{}
 	// refusalCounts holds how often each coin was checked since a repair of it last succeeded.
 	refusalCounts map[coin.ID]uint8
-	isRunning     bool
 }
 
 func (v *verifier) isExcluded(id coin.ID) bool {
@@ -74,7 +73,8 @@ func (v *verifier) checkCoins(ids []coin.ID, servers quorum.Set, via rpc.Path, t
 
 // newCheck returns a check that stores its result and then calls then, which may be nil.
 func (v *verifier) newCheck(ids []coin.ID, servers quorum.Set, via rpc.Path, then func()) *check.Check {
-	k := check.New(v.rpc, v.rpc.Engine.Ledger.ListVersions(ids), func() bool { return !v.isRunning }, func(statuses []check.CoinStatus) {
+	isCancelled := func() bool { return !v.rpc.Engine.IsRepairing }
+	k := check.New(v.rpc, v.rpc.Engine.Ledger.ListVersions(ids), isCancelled, func(statuses []check.CoinStatus) {
 		v.StoreStatuses(statuses, nil)
 		if then != nil {
 			then()

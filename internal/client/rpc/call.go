@@ -21,7 +21,7 @@ type Call struct {
 	// Request is an empty poll after ReleaseRequest.
 	Request *wire.Request
 	// OnReply runs for the first reply other than StatusBusy, and for every reply to an OpPoll or OpCollect.
-	// Its reply is nil if the server cannot open a request under key shares.
+	// Its reply is nil if the server cannot open a request under key shares, or a separate relay cannot open a poll.
 	OnReply func(*Call, *wire.Reply)
 
 	id      channel.RequestID
@@ -29,6 +29,8 @@ type Call struct {
 	frame   []byte
 	// binding is that of Server when the call was sealed.
 	binding *channel.Binding
+	// relay is nil unless the call is sealed for a separate relay of Server.
+	relay *relaySession
 	// keyCoin has generation 0 for a request under the public key or key shares.
 	keyCoin   coin.Version
 	hasShares bool
@@ -86,7 +88,13 @@ func (c *Caller) sealCall(k *Call, key *Key) {
 	*buffer = plaintext
 	var err error
 	k.binding = c.Engine.Config.Fleet.GetBinding(k.Server)
-	switch k.keyCoin, k.hasShares = key.KeyCoin, key.Shares != nil; {
+	k.keyCoin, k.hasShares, k.relay = key.KeyCoin, key.Shares != nil, nil
+	if k.Request.Op == wire.OpPoll || k.Request.Op == wire.OpCollect {
+		k.relay = c.findRelay(k.Server)
+	}
+	switch {
+	case k.relay != nil:
+		k.session, k.frame = channel.NewRelaySession(&k.relay.token, &k.relay.secret, nonce, plaintext)
 	case k.hasShares:
 		k.session, k.frame = channel.NewTicketKeyedSession(key.Shares, nonce, plaintext)
 	//safeguard:false succession-requests-bound-to-new-key k.binding != nil
@@ -162,6 +170,9 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	if !ok || k == nil || k.Server != envelope.Server || c.hasRetiredKey(k) || c.Engine.GetCloseError() != nil {
 		return
 	}
+	if c.hasLeftRelay(k) {
+		return
+	}
 	buffer, _ := plaintextPool.Get().(*[]byte)
 	defer plaintextPool.Put(buffer)
 	plaintext, err := k.session.OpenReply((*buffer)[:0], envelope.Frame)
@@ -182,7 +193,11 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 		}
 		return
 	}
-	c.Load, c.loadAt = reply.Load, c.Engine.Now()
+	// A separate relay speaks for its server only in a notice, which the wallet's other server verifies.
+	isFromServer := k.relay == nil
+	if isFromServer {
+		c.Load, c.loadAt = reply.Load, c.Engine.Now()
+	}
 	if reply.Op == wire.OpVote && reply.Status == wire.StatusOK {
 		c.FleetRoundTrip = reply.Delays.FleetRoundTrip
 	}
@@ -203,6 +218,8 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	var entries []ledger.Entry
 	if c.Serving = c.Serving.Without(k.Server); reply.Status == wire.StatusOK {
 		c.Serving = c.Serving.With(k.Server)
+	}
+	if reply.Status == wire.StatusOK && isFromServer {
 		entries = c.Engine.Ledger.AcceptIncarnation(k.Server, original.Baseline, &reply)
 	}
 	needsRepair := len(entries) > 0 && entries[0].Kind == ledger.EntryRecovery
@@ -214,6 +231,13 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 
 // replaceKey repeats k under the next key, once. Key shares have no next key: an epoch or an issuer has changed, which voids the tickets too.
 func (c *Caller) replaceKey(k *Call) {
+	if k.relay != nil {
+		// The hint says nothing of a coin. A request for tickets times out, and moves to another server.
+		if k.Request.Op == wire.OpPoll && k.OnReply != nil {
+			k.OnReply(k, nil)
+		}
+		return
+	}
 	if k.hasShares {
 		k.isAnswered = true
 		c.CloseCall(k)

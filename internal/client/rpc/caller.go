@@ -36,6 +36,8 @@ type Caller struct {
 	Repairs   RepairScheduler
 	calls     map[channel.RequestID]*Call
 	roundTrip roundTrip
+	// relay is nil unless the wallet has a session with a separate relay, or has just left one.
+	relay *relaySession
 }
 
 // Init prepares c, which takes every server to serve.

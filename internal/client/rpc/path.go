@@ -108,12 +108,16 @@ const bundleOverhead = wire.PacketHeaderSize + wire.MinEnvelopeOverhead + wire.B
 // Transmit sends the newest frame of each unanswered call.
 func (c *Caller) Transmit(calls []*Call, via Path) {
 	now, frames, frameBytes := c.Engine.Now(), make([]*Call, 0, coin.MaxServers), 0
+	via.UseStream = via.UseStream && c.findBundleRelay(via) == nil
 	for _, k := range calls {
 		if k.original.isAnswered {
 			continue
 		}
 		//safeguard:false succession-open-calls-sealed-again
 		if k = k.getLatest(); c.hasRetiredKey(k) {
+			c.resealCall(k)
+		}
+		if c.hasLeftRelay(k) {
 			c.resealCall(k)
 		}
 		if k.sendCount = min(k.sendCount+1, 2); k.sendCount == 1 {
@@ -134,9 +138,9 @@ func (c *Caller) Transmit(calls []*Call, via Path) {
 			k.via.UseStream = via.UseStream
 			continue
 		}
-		k.via.UseStream = via.UseStream || k.needsStream()
+		k.via.UseStream = k.relay == nil && (via.UseStream || k.needsStream())
 		packet := wire.AppendEnvelope(make([]byte, 0, wire.PacketHeaderSize+size), wire.Envelope{Client: c.Engine.Config.ID, Server: k.Server, Frame: k.frame})
-		c.Engine.Config.Host.Send(k.Server, packet, k.via.UseStream)
+		c.sendPacket(k.Server, k.relay, packet, k.via.UseStream)
 	}
 	if len(frames) > 0 {
 		c.sendBundles(frames, frameBytes, via)
@@ -153,7 +157,7 @@ func (c *Caller) sendFragments(k *Call, via Path) {
 	for _, fragment := range wire.SplitFrame(uint32(k.id), k.frame) {
 		packet := wire.AppendEnvelope(make([]byte, 0, bundleOverhead+wire.MaxEnvelopeOverhead+len(fragment)), header)
 		packet = wire.AppendEnvelope(packet, wire.Envelope{Client: c.Engine.Config.ID, Server: k.Server, Frame: fragment})
-		c.Engine.Config.Host.Send(via.Relay, packet, false)
+		c.sendPacket(via.Relay, c.findBundleRelay(via), packet, false)
 	}
 }
 
@@ -170,7 +174,7 @@ func (c *Caller) sendBundles(calls []*Call, frameBytes int, via Path) {
 			packet = wire.AppendEnvelope(packet, wire.Envelope{Client: c.Engine.Config.ID, Server: calls[0].Server, Frame: calls[0].frame})
 			calls, frameBytes = calls[1:], frameBytes-len(calls[0].frame)
 		}
-		c.Engine.Config.Host.Send(via.Relay, packet, via.UseStream)
+		c.sendPacket(via.Relay, c.findBundleRelay(via), packet, via.UseStream)
 	}
 }
 

@@ -27,6 +27,7 @@ func (s *Subscriber) poll(cause pollCause) {
 	hasNews := s.isOutdated()
 	hasNews = s.choosePollServer(primary, backup, cause) || hasNews
 	hasNews = s.choosePollServer(backup, primary, cause) || hasNews
+	hasNews = s.rpc.ExpireRelay(primary.server) || hasNews
 	s.sequence++
 	s.reportedPending = s.getAwaited()
 	poll := wire.Poll{
@@ -45,7 +46,9 @@ func (s *Subscriber) poll(cause pollCause) {
 	phase, handled := (s.sequence+s.id)%keepalivePeriod, s.rpc.Engine.Ledger.ListHandled()
 	poll.IsKeepalive = isIdle && primary.isConfirmed() && poll.Handled == handled && phase != 0
 	s.hasPrimaryAnswered = poll.IsKeepalive
+	poll.AcceptsReferral = s.acceptsReferral()
 	s.sendPoll(primary, poll)
+	poll.AcceptsReferral, poll.PartnerRelay = false, s.rpc.GetRelayID(primary.server)
 	poll.Partner, poll.Handled = primary.server, s.rpc.Engine.Ledger.ListHandledFor(backup.server)
 	poll.IsKeepalive = isIdle && backup.isConfirmed() && poll.Handled == handled && phase != keepalivePeriod/2
 	// Both servers push every recovery to a host.
@@ -107,6 +110,9 @@ func (s *Subscriber) transmitPoll(sub *subscription) {
 		}
 		if sub.failureCount%pollsPerServer != 0 {
 			s.transmitPoll(sub)
+			return
+		}
+		if sub == &s.subscriptions[0] && s.leaveRelay() {
 			return
 		}
 		s.rpc.Serving, s.disruptedAt = s.rpc.Serving.Without(sub.server), s.rpc.Engine.Now()

@@ -10,8 +10,18 @@ import (
 )
 
 func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire.Reply) {
-	if reply.Status != wire.StatusOK {
+	switch {
+	case reply == nil:
+		s.leaveRelay()
 		return
+	case reply.Status != wire.StatusOK:
+		return
+	case reply.Notice.Referral != nil:
+		s.handleReferral(sub, k, reply)
+		return
+	case reply.Notice.IsPartnerRelayLost && reply.Notice.Sequence == s.sequence:
+		// The tickets of a push are used first, since a poll would void them.
+		defer s.leaveRelay()
 	}
 	s.deliverResults(k, reply.Notice)
 	notice := reply.Notice

@@ -215,6 +215,9 @@ func (s *Subscriber) HasPrimaryAnswered() bool { return s.hasPrimaryAnswered }
 
 // findSubscription returns the subscription that a ballot to server can extend, or nil.
 func (s *Subscriber) findSubscription(server coin.ServerIndex) *subscription {
+	if s.rpc.GetRelayID(server) != 0 {
+		return nil // A separate relay sees no ballot.
+	}
 	for index := range s.subscriptions {
 		if sub := &s.subscriptions[index]; sub.getLatestPoll() != nil && sub.server == server {
 			if keyCoin, ok := s.rpc.ChooseKeyCoin(server); ok && keyCoin == sub.getLatestPoll().GetKeyCoin() {

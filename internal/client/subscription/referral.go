@@ -1,0 +1,41 @@
+package subscription
+
+import (
+	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/wire"
+)
+
+// Only the primary subscription moves to a separate relay. The backup stays with a server of another operator,
+// which verifies the relay's recoveries, and takes over when it loses its own link to that relay.
+
+// acceptsReferral is false during a repair, whose state is at the present gateway.
+func (s *Subscriber) acceptsReferral() bool {
+	return s.getAwaited()|s.scheduler.GetBusyTargets() == 0 && s.rpc.AcceptsReferral()
+}
+
+// handleReferral polls again after the referral in reply, since its server no longer has the subscription.
+func (s *Subscriber) handleReferral(sub *subscription, k *rpc.Call, reply *wire.Reply) {
+	if k != sub.getLatestPoll() || k.IsReleased() || !k.Request.Poll.AcceptsReferral {
+		return
+	}
+	if s.acceptsReferral() {
+		s.rpc.FollowReferral(k.Server, reply.Notice.Referral)
+	}
+	sub.failureCount = 0
+	s.poll(causeNews)
+	// With the server's own stamp, a relay cannot postpone the audit beyond its session.
+	s.scheduler.HandleStamp(k.Server, reply.Stamp)
+}
+
+// leaveRelay moves the primary subscription from its separate relay to that relay's server.
+// It reports whether there was such a relay.
+func (s *Subscriber) leaveRelay() bool {
+	primary := &s.subscriptions[0]
+	if !s.rpc.LeaveRelay(primary.server) {
+		return false
+	}
+	primary.failureCount = 0
+	s.poll(causeNews)
+	s.scheduler.ProbeRelays()
+	return true
+}
