@@ -21,6 +21,12 @@ type restorableFleet struct {
 }
 
 func newRestorableFleet(t *testing.T, walletCount int) *restorableFleet {
+	f := newRestorableServers(t, walletCount)
+	f.startRestorableWallets(walletCount)
+	return f
+}
+
+func newRestorableServers(t *testing.T, walletCount int) *restorableFleet {
 	f := &restorableFleet{walletFleet: newWalletFleet(t, 2*walletCount, time.Millisecond)}
 	f.options = store.Options{FS: memfs.New(), DataDirectory: "/data", RuntimeDirectory: "/run", Server: repairTarget}
 	coins := f.openTargetStore()
@@ -30,6 +36,10 @@ func newRestorableFleet(t *testing.T, walletCount int) *restorableFleet {
 	f.startProcess(Config{Self: repairTarget, Store: coins, ChannelKey: f.channelKey})
 	f.waitUntil("all servers serve", time.Minute, f.isServing)
 	f.runFor(time.Second)
+	return f
+}
+
+func (f *restorableFleet) startRestorableWallets(walletCount int) {
 	for index := range coin.ID(walletCount) {
 		entries := f.listSavedEntries(2*index, 2*index+1)
 		old, recent := &entries[len(entries)-2], &entries[len(entries)-1]
@@ -37,7 +47,6 @@ func newRestorableFleet(t *testing.T, walletCount int) *restorableFleet {
 		f.openWallet(entries).Start()
 	}
 	f.runFor(time.Second)
-	return f
 }
 
 func (f *restorableFleet) openTargetStore() *store.Store {

@@ -34,6 +34,9 @@ type walletFleet struct {
 	// timers holds the timers of each step.
 	timers map[time.Duration][]*testTimer
 	random io.Reader
+	// relayPacketCount counts the datagrams between wallets and relays.
+	relays           []*testRelay
+	relayPacketCount int
 }
 
 // inputQueue is the sockets and the CPU of one server.
