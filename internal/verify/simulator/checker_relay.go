@@ -79,7 +79,9 @@ func (c *checker) observeBoxes(
 	relay coin.ServerIndex, coins []coin.Version, collected *wire.CollectReply, epoch quorum.Epoch,
 ) {
 	for _, boxed := range collected.Tickets {
-		if c.relayed.currentBoxes[boxed.Issuer] = ticket.MAC(boxed.Box[:]); boxed.Issuer != relay {
+		c.relayed.currentBoxes[boxed.Issuer] = ticket.MAC(boxed.Box[:])
+		// A separate relay gets every box in a message.
+		if boxed.Issuer != relay || c.currentReply.syncedView == nil {
 			continue
 		}
 		c.relayed.noteBox(relay, boxed.Box, c.relayed.requests[collectionID{relay, collected.Collection}].sentAt)

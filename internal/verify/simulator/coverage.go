@@ -62,6 +62,10 @@ const (
 	pathCertificateForged
 	pathSharedFix
 	pathAccountLoaded
+	pathReferral
+	pathFixThroughSeparateRelay
+	pathLostRelayReported
+	pathRelayLied
 	pathCount
 )
 
@@ -83,6 +87,8 @@ var pathNames = [pathCount]string{
 	"disk corrupted", "peer message falsified", "coin moved after the faulty server stopped", "transfer waited for its replacement",
 	"record stored that needed its vote or lock", "certificate forged",
 	"fix covered several accounts", "account loaded for a repair",
+	"wallet referred to a separate relay", "fix forwarded by a separate relay", "backup reported a lost relay",
+	"separate relay lied",
 }
 
 // Coverage counts how often one schedule reached each rare path, or how many schedules of a search did.
@@ -135,6 +141,12 @@ func (c *Coverage) addReply(request *wire.Request, reply *wire.Reply) {
 		if repair.Tickets != nil {
 			c[pathTicketsPushed]++
 		}
+	}
+	if reply.Notice.Referral != nil {
+		c[pathReferral]++
+	}
+	if reply.Notice.IsPartnerRelayLost {
+		c[pathLostRelayReported]++
 	}
 	c[pathNotice] += len(reply.Notice.Repairs)
 	if request.Poll != nil && request.Poll.IsBackup {

@@ -37,6 +37,10 @@ func (w *world) execute(step *Step) {
 		w.getWallet(index).execute(step)
 	case step.Action >= actionCorruptCoin:
 		w.faulty.execute(step)
+	case step.Action >= actionStartRelay:
+		for server := range step.Servers.Members() {
+			w.machines[server].executeRelayStep(step)
+		}
 	case step.Action >= actionCrash:
 		for server := range step.Servers.Members() {
 			w.machines[server].execute(step)

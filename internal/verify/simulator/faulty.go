@@ -200,7 +200,7 @@ func (f *faultyServer) falsifyReply(request *wire.Request, reply *wire.Reply) {
 		return
 	}
 	if changed.Notice != nil {
-		f.inventPushedTickets(changed.Notice)
+		f.falsifier.inventPushedTickets(changed.Notice)
 	}
 	changed, err := wire.ParseReply(changed.Append(nil))
 	if err == nil && len(changed.Reports) == len(reply.Reports) && len(changed.Results) == len(reply.Results) {
@@ -211,11 +211,11 @@ func (f *faultyServer) falsifyReply(request *wire.Request, reply *wire.Reply) {
 }
 
 // inventPushedTickets adds the tickets without which the invented coins of notice have no encoding.
-func (f *faultyServer) inventPushedTickets(notice *wire.Notice) {
+func (f falsifier) inventPushedTickets(notice *wire.Notice) {
 	for index := range notice.Repairs {
 		if repair := &notice.Repairs[index]; len(repair.Coins) > 0 && repair.Tickets == nil {
 			repair.Tickets = new(wire.CollectReply)
-			f.falsifier.invent(reflect.ValueOf(repair.Tickets).Elem())
+			f.invent(reflect.ValueOf(repair.Tickets).Elem())
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // GenerateSchedule returns the schedule of seed. Of each 200 consecutive seeds, 50 mutate a trace, 50 are elections,
 // 10 begin with an upgrade, and the others are random. A fifth of the random ones, and two thirds of the elections,
 // have a faulty server.
-// A quarter of the random ones have a host.
+// A quarter of the random ones have a host, and an eighth have separate relays.
 // Most elections have 9 servers, since a fast quorum of 5 is also their lock quorum.
 func GenerateSchedule(seed uint64) *Schedule {
 	g := generator{random: rand.New(rand.NewPCG(seed, 2)), size: 5}
@@ -45,6 +45,10 @@ func GenerateSchedule(seed uint64) *Schedule {
 		g.addMove(move{len(g.weightedMoves) / 3, (*generator).drawFaultyServerStep})
 		g.addMove(move{len(g.weightedMoves) / 8, (*generator).drawLie})
 		schedule.Steps = g.drawFaultyServerStep()
+	}
+	if remainder%16 == 8 {
+		g.addMove(move{len(g.weightedMoves) / 3, (*generator).drawRelayFault})
+		schedule.Steps = append(startRelays(g.size.All(), walletP, walletA), schedule.Steps...)
 	}
 	for range 4 + g.random.IntN(20) {
 		schedule.Steps = append(append(schedule.Steps, g.drawSteps()...), g.drawWait())

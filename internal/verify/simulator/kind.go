@@ -38,6 +38,7 @@ var (
 	kindClose            = findKind(new(wire.Close))
 	kindIssueRequest     = findKind(new(wire.IssueRequest))
 	kindIssueReply       = findKind(new(wire.IssueReply))
+	kindPing             = findKind(new(wire.Ping))
 	kindRelayed          = findRelayedKinds()
 )
 

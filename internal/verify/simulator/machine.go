@@ -73,6 +73,9 @@ type machine struct {
 	// subscriptionRecords stands for both copies of the subscription journal.
 	subscriptionRecords []byte
 
+	// relays holds the latest process of each of the server's separate relays, or nil.
+	relays [relaysPerServer]*relayProcess
+
 	// standby is nil before the first failover.
 	standby *standby
 	// resumedID is the incarnation of the machine that the last failback returned to, or 0.

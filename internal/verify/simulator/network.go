@@ -103,15 +103,20 @@ func (n *network) sendPeer(from, to coin.ServerIndex, message []byte) {
 	})
 }
 
-// sendRequest carries a packet from the wallet or attacker with the given port.
-func (n *network) sendRequest(port uint16, to coin.ServerIndex, data []byte, useStream bool) {
-	w := n.world
+func (w *world) buildRequestPacket(port uint16, data []byte, useStream bool) wire.Packet {
 	packet := wire.Packet{Data: data}
 	packet.Endpoint.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(port)}), port)
 	if useStream {
 		packet.Endpoint.Stream = uint64(port)
 	}
 	w.checkPacketSize(packet)
+	return packet
+}
+
+// sendRequest carries a packet from the wallet or attacker with the given port.
+func (n *network) sendRequest(port uint16, to coin.ServerIndex, data []byte, useStream bool) {
+	w := n.world
+	packet := w.buildRequestPacket(port, data, useStream)
 	n.transmit(w.layout.Size.All(), newSet(to), kindWalletRequest, func() {
 		w.mixDigest(int(port), int(to), len(data))
 		w.machines[to].receive(func(p *process) { p.node.HandlePackets([]wire.Packet{packet}) })

@@ -76,6 +76,14 @@ const (
 	// actionStepClock advances the boot clocks of Servers by Duration.
 	actionStepClock
 
+	// The next five act on the separate relay Count of each of Servers. actionStartRelay also resumes one.
+	// actionSlowRelay delays its input by Duration, and actionFalsifyRelay makes it lie from now on.
+	actionStartRelay
+	actionKillRelay
+	actionPauseRelay
+	actionSlowRelay
+	actionFalsifyRelay
+
 	// The next five act on the faulty server, which the first of them chooses from its Servers. Each applies Edit
 	// or Lie, or else a random change. actionCorruptCoin changes its state of Coin, and actionCorruptLineage its
 	// lineage and stamp.
@@ -127,6 +135,7 @@ var actionNames = [actionCount]string{
 	"drop", "delay", "hold", "release", "degrade_network", "drop_reply", "heal_network",
 	"crash", "arm_crash", "start", "pause", "snapshot", "restore", "wipe", "restore_foreign",
 	"fail_over", "fail_back", "replace", "slow_disk", "slow_load", "damage_segment", "step_clock",
+	"start_relay", "kill_relay", "pause_relay", "slow_relay", "falsify_relay",
 	"corrupt_coin", "corrupt_lineage", "falsify", "forge", "coordinate",
 	"pay", "leak_tokens", "receive_again", "mint", "rotate", "check", "repair", "scan", "receive_in_copy", "rotate_in_copy",
 	"crash_wallet", "start_wallet", "back_up_wallet", "open_backup",

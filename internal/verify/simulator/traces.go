@@ -14,7 +14,7 @@ var getTraces = sync.OnceValue(func() []Schedule {
 		buildRepairTraces(), buildFenceTraces(), buildIncarnationTraces(), buildVouchingTraces(),
 		buildConvergenceTraces(), buildHorizonTraces(), buildNoticeTraces(), buildWalletTraces(),
 		buildFaultyServerTraces(), buildRelayTraces(), buildSuccessionTraces(), buildFailoverTraces(),
-		buildHostTraces(), buildEarlyFixTraces())
+		buildHostTraces(), buildEarlyFixTraces(), buildSeparateRelayTraces())
 })
 
 // Each trace is named after the mistake that it exposes, and its expectations

@@ -220,6 +220,9 @@ func (r *walletRun) ObserveReply(server coin.ServerIndex, request *wire.Request,
 	if faulty := &r.wallet.world.faulty; faulty.servers.Has(server) {
 		faulty.falsifyReply(request, reply)
 	}
+	if liar := r.wallet.world.checker.currentReply.liar; liar != nil {
+		liar.falsifyReply(reply)
+	}
 	r.confirmations.addReply(server, request, reply)
 }
 
