@@ -94,3 +94,12 @@ groups:
         expr: increase(lodestone_mint_votes_total[10m]) > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has voted for new coins: confirm them with the issuer"}
+      - alert: LodestoneRelayDegraded
+        expr: up{job="lodestone-relay"} == 0 or lodestone_relay_ready == 0 or lodestone_relay_linked_servers < 19
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The relay {{ $labels.instance }} is down, not ready, or lacks links to many servers"}
+      - alert: LodestoneRelayCertificateExpiring
+        expr: lodestone_relay_certificate_remaining_seconds < 7 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of the relay {{ $labels.instance }} expires within a week"}

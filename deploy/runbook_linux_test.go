@@ -452,7 +452,9 @@ func TestAlertRules(t *testing.T) {
 func TestUnitsAreValid(t *testing.T) {
 	analyzer, directory := testenv.RequireProgram(t, "systemd-analyze"), t.TempDir()
 	arguments := []string{"verify", "--recursive-errors=no", "--man=no"}
-	for _, name := range []string{"lodestone.service", "lodestone-snapshot.service", "lodestone-snapshot.timer"} {
+	for _, name := range []string{
+		"lodestone.service", "lodestone-relay.service", "lodestone-snapshot.service", "lodestone-snapshot.timer",
+	} {
 		arguments = append(arguments, filepath.Join(directory, name))
 		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(strings.ReplaceAll(readFile(t, name), "/usr/local/bin/lodestone", binaryPath)), 0o644))
 	}

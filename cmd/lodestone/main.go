@@ -10,6 +10,7 @@ import (
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/cli/democmd"
 	"example.com/lodestone/internal/cli/fleetcmd"
+	"example.com/lodestone/internal/cli/relaycmd"
 	"example.com/lodestone/internal/cli/servercmd"
 	"example.com/lodestone/internal/cli/walletcmd"
 )
@@ -23,6 +24,7 @@ func main() {
 		exitOnSignals(syscall.SIGINT, syscall.SIGTERM)
 		stop()
 	})
-	root := cli.NewRootCommand(democmd.NewCommand(), walletcmd.NewCommand(), walletcmd.NewMintCommand(), servercmd.NewCommand(), fleetcmd.NewCommand())
+	root := cli.NewRootCommand(democmd.NewCommand(), walletcmd.NewCommand(), walletcmd.NewMintCommand(),
+		servercmd.NewCommand(), relaycmd.NewCommand(), fleetcmd.NewCommand())
 	os.Exit(int(cli.Execute(ctx, root, os.Args[1:])))
 }

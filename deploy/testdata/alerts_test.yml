@@ -21,6 +21,20 @@ tests:
       - {series: 'lodestone_snapshot_failures_total{instance="a"}', values: 1x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+  - name: a relay without links or with an old certificate raises an alert, and a healthy one none
+    interval: 1m
+    input_series:
+      - {series: 'lodestone_relay_ready{instance="healthy"}', values: 1x30}
+      - {series: 'lodestone_relay_linked_servers{instance="healthy"}', values: 24x30}
+      - {series: 'lodestone_relay_certificate_remaining_seconds{instance="healthy"}', values: 700000x30}
+      - {series: 'lodestone_relay_linked_servers{instance="blocked"}', values: 15x30}
+      - {series: 'lodestone_relay_certificate_remaining_seconds{instance="old"}', values: 600000x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="LodestoneRelayDegraded", instance="blocked"}', value: 1}
+          - {labels: '{alertname="LodestoneRelayCertificateExpiring", instance="old"}', value: 1}
   - name: 13 serving servers cannot decide a payment
     interval: 1m
     input_series:

@@ -55,7 +55,7 @@ type Options struct {
 
 	// FS is vfs.OS if nil.
 	FS vfs.FS
-	// WallClock is time.Now if nil. Only status reports use it.
+	// WallClock is time.Now if nil. Only status reports and the expiry of relay certificates use it.
 	WallClock func() time.Time
 	// WrapHost and WrapHandler, if not nil, decorate the Node's outbound and inbound traffic.
 	WrapHost    func(server.Host) server.Host

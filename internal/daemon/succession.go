@@ -23,6 +23,7 @@ const (
 func (p *process) buildPeerConfig(current *fleet.Fleet) transport.PeerConfig {
 	config := transport.PeerConfig{
 		Self: p.self, Fleet: current.ID, SigningKey: p.Identity.SigningKey, Linger: p.PeerLinger, Logger: p.Logger, HandleSuccession: p.handleSuccession,
+		AcceptRelay: p.acceptRelay,
 	}
 	for _, peer := range current.Servers {
 		config.Addresses, config.Keys = append(config.Addresses, peer.PeerAddress), append(config.Keys, peer.IdentityKey)

@@ -12,6 +12,8 @@ import (
 	"example.com/lodestone/internal/migrate/votes"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/membership"
+	"example.com/lodestone/internal/server/relaytable"
+	"example.com/lodestone/internal/wire"
 )
 
 // ReturnDuration is how long after its return a server that lacks records, or still gains them, counts as behind.
@@ -58,6 +60,8 @@ type ServerSummary struct {
 	DuplicateHosts []string `json:"duplicate_hosts,omitempty"`
 	// IsBehind means that the server has yet to learn of transfers that it missed.
 	IsBehind bool `json:"is_behind,omitempty"`
+	// Relays describes the separate relays of the server that are linked to it.
+	Relays []relaytable.Description `json:"relays,omitempty"`
 
 	acceptedFixes            uint64
 	generationSum, voteCount int64
@@ -148,7 +152,7 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		node := &report.Node
 		s.WireVersion, s.FleetSequence = report.WireVersion, report.FleetSequence
 		s.generationSum, s.voteCount = node.Coins.GenerationSum, int64(node.Coins.Votes)
-		s.UnservedIPs = report.UnservedIPs
+		s.UnservedIPs, s.Relays = report.UnservedIPs, node.Relays[:min(len(node.Relays), wire.MaxRelaysPerServer)]
 		s.hasJustReturned = report.ContactSeconds < ReturnDuration.Seconds()
 		s.State, s.Version, s.UptimeSeconds, s.AddressError = report.State, report.Version, report.UptimeSeconds, report.AddressError
 		s.Epoch, s.LivePeers = fmt.Sprintf("%016x", node.Epoch), node.LivePeers.Len()

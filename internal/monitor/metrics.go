@@ -125,6 +125,8 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	collect("open_votes", "Coins with a vote for their next owner.", float64(node.Coins.Votes))
 	collect("repair_credits", "Coins in the repairs that this server relays.", float64(node.Gateway.ActiveCoins))
 	collect("subscribers", "Wallets subscribed to notices.", float64(node.Gateway.Subscribers))
+	collect("relay_links", "Linked separate relays of all operators.", float64(node.RelayLinks))
+	collect("ready_relays", "Separate relays to which this server refers wallets.", float64(report.countReadyRelays()))
 	collect("wallet_streams", "Open TCP connections of wallets.", float64(report.WalletStreams))
 	collect("peer_queue_bytes", "Bytes that the peer links have yet to write.", float64(report.PeerQueueBytes))
 	collect("address_unreachable", "1 if peers cannot connect to this server's published addresses.", float64(min(len(report.AddressError), 1)))
@@ -183,7 +185,7 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 		"frame_relayed": totals.RelayedFrames, "notice_pushed": notices.NoticesPushed,
 		"tickets_pushed": notices.TicketsPushed, "result_deferred": notices.DeferredResults,
 		"coin_adopted": totals.CoinsAdopted, "missed_record": totals.MissedRecords, "lock": totals.Locks,
-		"completion": totals.Completions,
+		"completion": totals.Completions, "referral": totals.Referrals,
 	})
 	collect("rollback_conflicts", "Coins of which a peer held a record that only corrupt data or too many rollbacks explain.", "", values{"": totals.RollbackConflicts})
 	collect("catch_up_bytes", "Bytes exchanged by catch-up.", "", values{"": totals.CatchUpBytes})

@@ -73,7 +73,11 @@ func TestMetricsMatchReportAlertsAndManual(t *testing.T) {
 	metrics.NewObserver().TicketAge(2 * time.Second)
 	_, body := sendRequest(t, startStatusListeners(t, metrics, returnReport(report)), "GET", "/metrics")
 	_, fleetBody := sendRequest(t, startStatusListeners(t, metrics, returnReport(report)), "GET", "/metrics/fleet")
+	relayResponse := httptest.NewRecorder()
+	NewRelayHandler(func() *RelayReport { return new(RelayReport) }).
+		ServeHTTP(relayResponse, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
 	body += fleetBody
+	relayBody := relayResponse.Body.String()
 	for _, expected := range []string{
 		"fractured_coins 42", "fenced_coins 3", `fixes_total{result="ticket_expired"} 5`, `state{state="serving"} 1`,
 		`state{state="loading"} 0`, `peer_latency_seconds_sum{peer="4"} 1`, "ticket_age_seconds_sum 2",
@@ -84,17 +88,24 @@ func TestMetricsMatchReportAlertsAndManual(t *testing.T) {
 	}
 	rules, rulesError := os.ReadFile("../../deploy/alerts.yml")
 	manual, manualError := os.ReadFile("../../docs/operations.md")
-	if rulesError != nil || manualError != nil {
-		t.Fatal(rulesError, manualError)
+	relayManual, relayManualError := os.ReadFile("../../docs/relays.md")
+	if rulesError != nil || manualError != nil || relayManualError != nil {
+		t.Fatal(rulesError, manualError, relayManualError)
 	}
 	for _, name := range regexp.MustCompile(metricPrefix+`\w+`).FindAllString(string(rules), -1) {
-		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(body) {
+		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(body + relayBody) {
 			t.Errorf("an alert rule uses %s, which is not exported", name)
 		}
 	}
 	for _, match := range regexp.MustCompile(`# TYPE `+metricPrefix+`(\w+)`).FindAllStringSubmatch(body, -1) {
 		if !strings.Contains(string(manual), "`"+match[1]) {
 			t.Errorf("docs/operations.md does not list the metric %s", match[1])
+		}
+	}
+	relayPattern := regexp.MustCompile(`# TYPE ` + metricPrefix + `relay_(\w+)`)
+	for _, match := range relayPattern.FindAllStringSubmatch(relayBody, -1) {
+		if !strings.Contains(string(relayManual), "`"+match[1]) {
+			t.Errorf("docs/relays.md does not list the metric %s", match[1])
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"regexp"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/server/relaytable"
 	"example.com/lodestone/internal/testenv"
 )
 
@@ -59,6 +61,17 @@ func TestPageInBrowser(t *testing.T) {
 		expected []string
 	}{
 		{"healthy", func(*testing.T, *pageTest) {}, []string{`"good">Healthy`, `"serving">25 of 25`, `id="stale" class="bad" hidden`}},
+		{"relays", func(_ *testing.T, p *pageTest) {
+			address := netip.MustParseAddrPort("192.0.2.17:7400")
+			p.servers[3].update(func() {
+				p.servers[3].report.Node.Relays = []relaytable.Description{
+					{Address: address, IsReady: true, Subscribers: 1200, LinkedServers: 25}, {Address: address},
+				}
+			})
+		}, []string{
+			`id="relay-section">`, `"good">Server 3: 192.0.2.17:7400 is ready, with 1,200 subscribers and 25 links`,
+			`"warning">Server 3: [^<]* is not ready`,
+		}},
 		{"fenced", func(_ *testing.T, p *pageTest) { putCoins(p.servers[3:5], 0, 3, buildState(true, true)) },
 			[]string{"!Healthy", `"warning">Fenced coins`, `"fenced">3<`, "3 fenced"}},
 		{"at_risk", func(_ *testing.T, p *pageTest) {

@@ -162,6 +162,7 @@ func writeReport(text *bytes.Buffer, report *monitor.FleetReport) {
 			server.Coins, server.FracturedCoins, server.FencedCoins, server.LivePeers, roundSeconds(server.UptimeSeconds))
 	}
 	_ = table.Flush() // A bytes.Buffer accepts every write.
+	writeRelays(text, report)
 	for _, problem := range report.Problems {
 		fmt.Fprintln(text, problem.Text)
 	}
@@ -174,6 +175,23 @@ func writeReport(text *bytes.Buffer, report *monitor.FleetReport) {
 		fmt.Fprintf(text, "; healing %.0f/s", report.HealRate)
 	}
 	text.WriteString("\n")
+}
+
+// writeRelays writes nothing for a fleet without separate relays.
+func writeRelays(text *bytes.Buffer, report *monitor.FleetReport) {
+	table, header := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0), "SERVER\tRELAY\tSTATE\tSUBSCRIBERS\tLINKS\tEXPIRY\n"
+	for _, server := range report.Servers {
+		for _, relay := range server.Relays {
+			state := "not ready"
+			if relay.IsReady {
+				state = "ready"
+			}
+			fmt.Fprintf(table, "%s%d\t%v\t%s\t%d\t%d\t%s\n", header, server.Server, relay.Address, state,
+				relay.Subscribers, relay.LinkedServers, relay.Expiry.Format(time.DateOnly))
+			header = ""
+		}
+	}
+	_ = table.Flush() // A bytes.Buffer accepts every write.
 }
 
 func roundSeconds(seconds float64) time.Duration {

@@ -53,6 +53,17 @@ function drawServer(server, statePrefix) {
   Object.assign(item.querySelector("progress"), { hidden: server.state !== "catch_up", value: server.catch_up_progress });
 }
 
+function drawRelays(report) {
+  const items = report.servers.flatMap((server) => (server.relays ?? []).map((relay) => createElement("li", {
+    className: relay.ready ? "good" : "warning",
+    textContent: `Server ${server.server}: ${relay.address} is ${relay.ready ? "ready" : "not ready"}, ` +
+      `with ${formatCount(relay.subscribers)} subscribers and ${relay.linked_servers} links; ` +
+      `certified until ${relay.certificate_expiry.slice(0, 10)}`,
+  })));
+  document.getElementById("relay-section").hidden = items.length === 0;
+  setChildren("relays", items);
+}
+
 function drawReport(report) {
   const formatCoins = (count) => (report.is_complete ? "" : "≥ ") + formatCount(count);
   const problems = report.problems.map(({ is_critical, text }) => ({ className: is_critical ? "bad" : "warning", textContent: text }));
@@ -66,6 +77,7 @@ function drawReport(report) {
   setText("fenced", formatCoins(report.fenced_coins));
   setText("rate", report.heal_rate ? formatCount(report.heal_rate) : "–");
   report.servers.forEach((server) => drawServer(server, ""));
+  drawRelays(report);
   drawPlot(document.getElementById("plot"), report, "now");
 }
 
@@ -76,6 +88,7 @@ function drawStaleView({ report, receivedAt }) {
   setChildren("other-pages", others.map((server) => createElement("a", { textContent: `Open server ${server.server}`, href: getPageURL(server) })));
   report.servers.forEach((server) => drawServer(server, "was "));
   setText("rate", "–");
+  document.getElementById("relay-section").hidden = true;
   drawPlot(document.getElementById("plot"), report, "last");
 }
 

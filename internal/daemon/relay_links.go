@@ -1,0 +1,62 @@
+package daemon
+
+import (
+	"crypto/ed25519"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/server/relaytable"
+	"example.com/lodestone/internal/transport"
+)
+
+// relayHandler passes the messages of a separate relay to the Node while its certificate is valid.
+// It implements transport.RelayHandler.
+type relayHandler struct {
+	*server.RelayLink
+	process     *process
+	running     *runningNode
+	certificate *fleet.RelayCertificate
+	// verifiedIn is the fleet in which the certificate was last verified.
+	verifiedIn *fleet.Fleet
+}
+
+// acceptRelay implements transport.RelayAcceptor.
+func (p *process) acceptRelay(
+	key ed25519.PublicKey, text []byte, connection *transport.RelayConnection,
+) (transport.RelayHandler, error) {
+	certificate, err := fleet.ParseRelayCertificate(text)
+	if err != nil {
+		return nil, err
+	}
+	handler := &relayHandler{process: p, running: p.running.Load(), certificate: certificate}
+	handler.verifiedIn = p.tracker.GetFleet()
+	if err := handler.verifiedIn.VerifyRelay(certificate, key, p.WallClock()); err != nil {
+		return nil, err
+	}
+	if handler.running == nil {
+		return nil, ErrNotRunning
+	}
+	handler.RelayLink, err = handler.running.node.AddRelay(relaytable.Connection{
+		Operator: certificate.Server, Key: key, Address: certificate.Address, StatusAddress: certificate.StatusAddress,
+		Expiry: certificate.Expiry.UTC(), Close: connection.Close, Send: connection.Send,
+	})
+	if err != nil {
+		p.Logger.Warn("refused a relay", "address", certificate.Address, "error", err)
+		return nil, err
+	}
+	return handler, nil
+}
+
+// HandleMessages verifies the certificate again at its expiry, and after each change of the fleet.
+func (h *relayHandler) HandleMessages(messages [][]byte) error {
+	current, now := h.process.tracker.GetFleet(), h.process.WallClock()
+	//safeguard:false separate-relay-link-ends-with-certificate
+	if current != h.verifiedIn || !now.Before(h.certificate.Expiry) {
+		if err := current.VerifyRelay(h.certificate, h.certificate.Key, now); err != nil {
+			return err
+		}
+		h.verifiedIn = current
+	}
+	h.RelayLink.HandleMessages(messages)
+	return nil
+}
