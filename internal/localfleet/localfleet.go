@@ -1,6 +1,7 @@
 // Package localfleet creates a fleet in one directory and runs its 25 servers
 // as processes on this machine. The directory holds fleet.toml, mint-key.toml, the server
 // directories server-00 to server-24, and their operators' keys in operators/00 to operators/24.
+// Separate relays are in relays/, such as relays/07-0 for the first of server 7.
 package localfleet
 
 import (
@@ -23,6 +24,7 @@ import (
 	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/internal/wire"
 )
 
 // MintKeyFileName is the private mint key inside a fleet directory.
@@ -47,10 +49,11 @@ type Options struct {
 // them. Its methods are safe for concurrent use on different servers. A method
 // that takes a list of servers acts on all 25 if the list is empty.
 type Fleet struct {
-	Directory   string
-	Description *fleet.Fleet
-	options     Options
-	children    [fleet.ServerCount]*child
+	Directory     string
+	Description   *fleet.Fleet
+	options       Options
+	children      [fleet.ServerCount]*child
+	relayChildren [fleet.ServerCount][wire.MaxRelaysPerServer]*child
 }
 
 // Create writes a new fleet on free loopback ports to directory. It starts nothing.
@@ -169,7 +172,7 @@ func (f *Fleet) WaitUntilServing(ctx context.Context, servers ...int) error {
 			return nil
 		}
 		for _, server := range servers {
-			if err := f.checkExit(server); err != nil {
+			if err := f.describeServer(server).checkExit(); err != nil {
 				return err
 			}
 		}
@@ -214,9 +217,10 @@ func (f *Fleet) Restore(server int, snapshotDirectory string) error {
 	return membership.RestoreDisk(store.Options{FS: vfs.OS, DataDirectory: f.GetDataDirectory(server), Fleet: f.Description.ID, Server: coin.ServerIndex(server)}, snapshotDirectory)
 }
 
-// Close kills every server and removes the runtime directories. It leaves Directory.
+// Close kills every server and relay, and removes the runtime directories. It leaves Directory.
 func (f *Fleet) Close() error {
-	return errors.Join(f.Kill(), forEachServer(nil, func(server int) error { return os.RemoveAll(f.GetRuntimeDirectory(server)) }))
+	return errors.Join(f.KillRelays(ListAllRelays(nil)...), f.Kill(),
+		forEachServer(nil, func(server int) error { return os.RemoveAll(f.GetRuntimeDirectory(server)) }))
 }
 
 func listServers(servers []int) []int {

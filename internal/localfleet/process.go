@@ -16,7 +16,7 @@ import (
 // stopTimeout is how long Stop waits for a graceful exit before it kills.
 const stopTimeout = 10 * time.Second
 
-// child is a server process that this Fleet started.
+// child is a process that this Fleet started.
 type child struct {
 	process *os.Process
 	exited  chan struct{}
@@ -31,18 +31,37 @@ func (c *child) isRunning() bool {
 	}
 }
 
+// service is a server or a relay, whichever process has started it.
+type service struct {
+	// command is the group of its run command.
+	name, command string
+	// lockDirectory is where daemon.FindProcess finds it.
+	directory, lockDirectory, logPath string
+	// child points to nil unless the Fleet has started it.
+	child **child
+}
+
+func (f *Fleet) describeServer(server int) service {
+	return service{
+		name: fmt.Sprint("server ", server), command: "server", directory: f.GetServerDirectory(server),
+		lockDirectory: f.GetDataDirectory(server), logPath: f.GetLogPath(server), child: &f.children[server],
+	}
+}
+
 // IsRunning reports whether server is known to run, here or in a container.
-func (f *Fleet) IsRunning(server int) bool {
-	processID, err := f.findProcess(server)
+func (f *Fleet) IsRunning(server int) bool { return f.describeServer(server).isRunning() }
+
+func (s service) isRunning() bool {
+	processID, err := s.findProcess()
 	return processID != 0 || errors.Is(err, daemon.ErrOtherNamespace)
 }
 
-// findProcess returns 0 and a nil error if server is not running.
-func (f *Fleet) findProcess(server int) (int, error) {
-	if started := f.children[server]; started != nil && started.isRunning() {
+// findProcess returns 0 and a nil error if s is not running.
+func (s service) findProcess() (int, error) {
+	if started := *s.child; started != nil && started.isRunning() {
 		return started.process.Pid, nil
 	}
-	processID, err := daemon.FindProcess(f.GetDataDirectory(server))
+	processID, err := daemon.FindProcess(s.lockDirectory)
 	if errors.Is(err, daemon.ErrNotRunning) {
 		return 0, nil
 	}
@@ -55,23 +74,23 @@ func (f *Fleet) Start(servers ...int) error {
 		if f.IsRunning(server) {
 			continue
 		}
-		if err := f.startServer(server); err != nil {
+		if err := f.startService(f.describeServer(server)); err != nil {
 			return fmt.Errorf("start server %d: %w", server, err)
 		}
 	}
 	return nil
 }
 
-func (f *Fleet) startServer(server int) error {
-	logFile, err := os.OpenFile(f.GetLogPath(server), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+func (f *Fleet) startService(s service) error {
+	logFile, err := os.OpenFile(s.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer logFile.Close()
-	if err := fileowner.Find(f.GetServerDirectory(server)).Assign(f.GetLogPath(server)); err != nil {
+	if err := fileowner.Find(s.directory).Assign(s.logPath); err != nil {
 		return err
 	}
-	command := exec.Command(f.options.Binary, "server", "run", "--dir", f.GetServerDirectory(server), "--fleet", f.GetFleetPath())
+	command := exec.Command(f.options.Binary, s.command, "run", "--dir", s.directory, "--fleet", f.GetFleetPath())
 	// 25 runtimes that each assume the whole machine waste it on spinning threads. A later entry overrides this one.
 	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(2, runtime.GOMAXPROCS(0)/8))}, os.Environ()...)
 	command.Env = append(command.Env, f.options.Environment...)
@@ -80,7 +99,7 @@ func (f *Fleet) startServer(server int) error {
 		return err
 	}
 	started := &child{command.Process, make(chan struct{})}
-	f.children[server] = started
+	*s.child = started
 	go func() {
 		_ = command.Wait() // checkExit reports the cause from the log.
 		close(started.exited)
@@ -88,18 +107,18 @@ func (f *Fleet) startServer(server int) error {
 	return nil
 }
 
-// checkExit returns an error with the last log line of server if f started it and it has exited by itself.
-func (f *Fleet) checkExit(server int) error {
-	if started := f.children[server]; started == nil || started.isRunning() {
+// checkExit returns an error with the last log line of s if the Fleet started it and it has exited by itself.
+func (s service) checkExit() error {
+	if started := *s.child; started == nil || started.isRunning() {
 		return nil
 	}
-	log, _ := os.ReadFile(f.GetLogPath(server))
+	log, _ := os.ReadFile(s.logPath)
 	log = bytes.TrimSpace(log)
-	return fmt.Errorf("server %d exited; %s ends with: %s", server, f.GetLogPath(server), log[bytes.LastIndexByte(log, '\n')+1:])
+	return fmt.Errorf("%s exited; %s ends with: %s", s.name, s.logPath, log[bytes.LastIndexByte(log, '\n')+1:])
 }
 
-func (f *Fleet) signalServer(server int, signal os.Signal) error {
-	processID, err := f.findProcess(server)
+func (s service) sendSignal(signal os.Signal) error {
+	processID, err := s.findProcess()
 	if processID == 0 {
 		return err
 	}
@@ -113,35 +132,39 @@ func (f *Fleet) signalServer(server int, signal os.Signal) error {
 	return err
 }
 
-// endServer sends signals to server and waits up to stopTimeout for its exit.
-func (f *Fleet) endServer(server int, signals ...os.Signal) error {
+// endProcess sends signals to s and waits up to stopTimeout for its exit.
+func (s service) endProcess(signals ...os.Signal) error {
 	for _, signal := range signals {
-		if err := f.signalServer(server, signal); err != nil {
+		if err := s.sendSignal(signal); err != nil {
 			return err
 		}
 	}
-	for deadline := time.Now().Add(stopTimeout); f.IsRunning(server); time.Sleep(pollInterval / 5) {
+	for deadline := time.Now().Add(stopTimeout); s.isRunning(); time.Sleep(pollInterval / 5) {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("still running %v after signal %q", stopTimeout, signals[0])
 		}
 	}
-	f.children[server] = nil
+	*s.child = nil
 	return nil
 }
 
+func (s service) stop() error {
+	if s.endProcess(stopSignal, resumeSignal) == nil {
+		return nil
+	}
+	return s.kill()
+}
+
+func (s service) kill() error { return s.endProcess(os.Kill) }
+
 // Stop ends servers gracefully, or kills those that take more than 10 s, and waits for their exit.
 func (f *Fleet) Stop(servers ...int) error {
-	return forEachServer(servers, func(server int) error {
-		if f.endServer(server, stopSignal, resumeSignal) == nil {
-			return nil
-		}
-		return f.endServer(server, os.Kill)
-	})
+	return forEachServer(servers, func(server int) error { return f.describeServer(server).stop() })
 }
 
 // Kill ends servers with SIGKILL and waits for their exit.
 func (f *Fleet) Kill(servers ...int) error {
-	return forEachServer(servers, func(server int) error { return f.endServer(server, os.Kill) })
+	return forEachServer(servers, func(server int) error { return f.describeServer(server).kill() })
 }
 
 // Restart is Kill, then Start.
@@ -154,10 +177,10 @@ func (f *Fleet) Restart(servers ...int) error {
 
 // Pause freezes servers with SIGSTOP.
 func (f *Fleet) Pause(servers ...int) error {
-	return forEachServer(servers, func(server int) error { return f.signalServer(server, pauseSignal) })
+	return forEachServer(servers, func(server int) error { return f.describeServer(server).sendSignal(pauseSignal) })
 }
 
 // Resume continues paused servers.
 func (f *Fleet) Resume(servers ...int) error {
-	return forEachServer(servers, func(server int) error { return f.signalServer(server, resumeSignal) })
+	return forEachServer(servers, func(server int) error { return f.describeServer(server).sendSignal(resumeSignal) })
 }

@@ -17,6 +17,7 @@ import (
 
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/cli/fleetcmd"
+	"example.com/lodestone/internal/cli/relaycmd"
 	"example.com/lodestone/internal/cli/servercmd"
 	"example.com/lodestone/internal/localfleet"
 )
@@ -24,7 +25,8 @@ import (
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"lodestone": func() {
 		ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-		os.Exit(int(cli.Execute(ctx, cli.NewRootCommand(servercmd.NewCommand(), fleetcmd.NewCommand()), os.Args[1:])))
+		os.Exit(int(cli.Execute(ctx, cli.NewRootCommand(
+			servercmd.NewCommand(), relaycmd.NewCommand(), fleetcmd.NewCommand()), os.Args[1:])))
 	}})
 }
 

@@ -16,6 +16,7 @@ import (
 	"example.com/lodestone/internal/cli/servercmd"
 	"example.com/lodestone/internal/localfleet"
 	"example.com/lodestone/internal/monitor"
+	"example.com/lodestone/internal/wire"
 )
 
 // stopCheckTimeout is how long 'fleet down' waits for an answer from servers that should have stopped.
@@ -53,6 +54,7 @@ func countRunningServers(local *localfleet.Fleet) (runningCount int) {
 func newUpCommand() *cobra.Command {
 	var selection selectionFlags
 	var timeout time.Duration
+	var relayCount int
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start a local fleet's servers in the background",
@@ -60,10 +62,17 @@ func newUpCommand() *cobra.Command {
 serves. If the directory is missing or empty, create a fleet there first. Each
 server logs to server-NN/server.log and runs until 'fleet down'.
 
-Exit codes: 0 serving; 1 a server exited; 2 usage; 3 started, but not serving
+With --relays, also start or stop relays until each server has that many, and
+wait until they are ready. They log to relays/NN-K/relay.log.
+
+Exit codes: 0 serving; 1 a process exited; 2 usage; 3 started, but not serving
 within --timeout; 7 invalid fleet file.`,
 		Example: "  lodestone fleet up\n  lodestone fleet up --dir lodestone-fleet --server 7",
 		RunE: func(command *cobra.Command, _ []string) error {
+			if relayCount < 0 || relayCount > wire.MaxRelaysPerServer {
+				return cli.WithExitCode(cli.ExitUsage,
+					fmt.Errorf("--relays is %d, expected 0 to %d", relayCount, wire.MaxRelaysPerServer))
+			}
 			options := localfleet.Options{Detach: true}
 			local, err := localfleet.Open(selection.directory, options)
 			if errors.Is(err, fs.ErrNotExist) && len(selection.servers) == 0 {
@@ -72,19 +81,31 @@ within --timeout; 7 invalid fleet file.`,
 			if err != nil {
 				return servercmd.ClassifyError(err)
 			}
-			if err := startServers(command.Context(), local, selection.servers, timeout); err != nil {
+			err = startServers(command.Context(), local, selection.servers, timeout)
+			if err == nil && command.Flags().Changed("relays") {
+				err = setRelayCount(command.Context(), local, selection.servers, relayCount, timeout)
+			}
+			if err != nil {
 				return fmt.Errorf("%w; 'lodestone fleet down --dir %s' stops the running servers", err, selection.directory)
 			}
 			result := describeFleet(local)
 			result["running_count"] = countRunningServers(local)
+			runningRelayCount := countRunningRelays(local)
+			if runningRelayCount > 0 {
+				result["relay_count"] = runningRelayCount
+			}
 			return cli.PrintResult(command, result, func(text *bytes.Buffer) {
 				fmt.Fprintf(text, "%d of %d servers are running\n", result["running_count"], fleet.ServerCount)
+				if runningRelayCount > 0 {
+					fmt.Fprintf(text, "Running relays: %d\n", runningRelayCount)
+				}
 				writeFleetPaths(text, local)
 			})
 		},
 	}
 	selection.addFlags(command)
 	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait until the servers serve")
+	command.Flags().IntVar(&relayCount, "relays", 0, "`number` of separate relays for each server, up to 8")
 	return command
 }
 
@@ -94,7 +115,35 @@ func startServers(ctx context.Context, local *localfleet.Fleet, servers []int, t
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := local.WaitUntilServing(ctx, servers...)
+	return classifyWaitError(local.WaitUntilServing(ctx, servers...))
+}
+
+// setRelayCount starts and stops relays until each of servers has relayCount.
+func setRelayCount(
+	ctx context.Context, local *localfleet.Fleet, servers []int, relayCount int, timeout time.Duration,
+) error {
+	relays := localfleet.ListRelays(servers, 0, relayCount)
+	if err := local.StopRelays(localfleet.ListRelays(servers, relayCount, wire.MaxRelaysPerServer)...); err != nil {
+		return err
+	}
+	if err := local.StartRelays(relays...); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return classifyWaitError(local.WaitUntilReady(ctx, relays...))
+}
+
+func countRunningRelays(local *localfleet.Fleet) (runningCount int) {
+	for _, relay := range localfleet.ListAllRelays(nil) {
+		if local.IsRelayRunning(relay) {
+			runningCount++
+		}
+	}
+	return runningCount
+}
+
+func classifyWaitError(err error) error {
 	if errors.Is(err, context.DeadlineExceeded) {
 		return cli.WithExitCode(cli.ExitNoQuorum, err)
 	}
@@ -106,8 +155,8 @@ func newDownCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "down",
 		Short: "Stop a local fleet's servers",
-		Long: `Stop the running servers of the fleet directory and wait for their exit. Their
-data stays, and 'fleet up' starts them again.
+		Long: `Stop the running servers of the fleet directory and their relays, and wait for
+their exit. Their data stays, and 'fleet up' starts them again.
 
 Exit codes: 0 stopped, or not running; 1 no such fleet, or a server did not exit or
 runs in another container; 2 usage; 7 invalid fleet file.`,
@@ -118,7 +167,8 @@ runs in another container; 2 usage; 7 invalid fleet file.`,
 				return explainLoadError(err)
 			}
 			initialCount := countRunningServers(local)
-			if err := local.Stop(selection.servers...); err != nil {
+			relayError := local.StopRelays(localfleet.ListAllRelays(selection.servers)...)
+			if err := errors.Join(local.Stop(selection.servers...), relayError); err != nil {
 				return err
 			}
 			for _, server := range monitor.FetchSummaries(command.Context(), local.Description, stopCheckTimeout) {
