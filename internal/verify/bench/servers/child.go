@@ -33,6 +33,8 @@ type childConfig struct {
 	Index                                       int
 	DataDirectory, RuntimeDirectory, ListenHost string
 	Conditions                                  conditions
+	// RelayPort, if not 0, makes the child a separate relay of server Index.
+	RelayPort int
 }
 
 // conditions is the effect of the active faults on a running server.
@@ -77,6 +79,9 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 		defer cancel()
 		followConditions(decoder, &current, logger)
 	}()
+	if config.RelayPort != 0 {
+		return runRelayChild(ctx, &config, description, output, logger)
+	}
 	w, self := &config.Plan.Workload, coin.ServerIndex(config.Index)
 	link := newHostLink(ctx, w, self)
 	var loadedAt atomic.Pointer[time.Time]

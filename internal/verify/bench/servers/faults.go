@@ -62,7 +62,10 @@ func (s *supervisor) applyFaults() (err error) {
 		}
 	}
 	if s.current == nil {
-		config := childConfig{*s.plan, s.Index, s.GetDataDirectory(), s.runtimeDirectory, s.ListenHost, next}
+		config := childConfig{
+			Plan: *s.plan, Index: s.Index, DataDirectory: s.GetDataDirectory(), RuntimeDirectory: s.runtimeDirectory,
+			ListenHost: s.ListenHost, Conditions: next,
+		}
 		if s.current, err = startProcess(config, s.ThreadCount, s.Niceness, s.logFile, s.fail); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package wallets
 
 import (
 	"bytes"
+	"net/netip"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ type request struct {
 	packet    []byte
 	useStream bool
 	isPayment bool
+	// relay is the address of a separate relay of server, or zero.
+	relay netip.AddrPort
 }
 
 func (r *request) isDatagram() bool { return !r.useStream && len(r.packet) <= wire.MaxDatagramSize }

@@ -88,7 +88,9 @@ func (w *wallet) ObserveExpiredTickets(ticketCount int) {
 }
 
 func (w *wallet) observeNotice(notice *wire.Notice) {
-	w.isSubscribed.Store(true)
+	if notice.Referral == nil {
+		w.isSubscribed.Store(true)
+	}
 	for _, recovery := range notice.Recoveries {
 		w.noteIncarnations(recovery.Server, recovery.To)
 	}

@@ -67,9 +67,12 @@ func openSockets(s *shard, addresses []string, receive func(reply)) (opened *soc
 }
 
 func (s *sockets) send(r request) {
-	if r.isPayment {
+	switch {
+	case r.relay.IsValid():
+		s.background.SendToRelay(r.server, r.relay, r.packet)
+	case r.isPayment:
 		s.payments.Send(r.server, r.packet, r.useStream)
-	} else {
+	default:
 		s.background.Send(r.server, r.packet, r.useStream)
 	}
 }

@@ -3,6 +3,7 @@ package wallets
 import (
 	"bytes"
 	"iter"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -234,9 +235,18 @@ func (w *wallet) AfterFunc(delay time.Duration, callback func()) client.Timer {
 }
 
 func (w *wallet) Send(server coin.ServerIndex, packet []byte, useStream bool) {
+	isPayment := w.isSendingVote && len(packet) > maxDeclineSize
+	w.sendRequest(request{sender: w, server: server, packet: packet, useStream: useStream, isPayment: isPayment})
+}
+
+func (w *wallet) SendToRelay(server coin.ServerIndex, address netip.AddrPort, packet []byte) {
+	w.sendRequest(request{sender: w, server: server, packet: packet, relay: address})
+}
+
+func (w *wallet) sendRequest(r request) {
 	if !w.isSilent.Load() {
 		w.packetCount.Add(1)
-		w.shard.network.send(request{w, server, packet, useStream, w.isSendingVote && len(packet) > maxDeclineSize})
+		w.shard.network.send(r)
 	}
 }
 

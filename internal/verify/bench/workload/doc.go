@@ -32,7 +32,8 @@
 //   - sleep: suspended_fraction of the wallets are closed from the start, but never the top 1% of payees. A suspended
 //     party reopens for its payment and polls at once. It closes awake_s later, or after the payment if that is later.
 //   - nat_timeout_s: A datagram reaches a wallet only if that wallet sent one to its source within this time.
-//   - relays: It must be 0, since each server is its own relay.
+//   - relays: The separate relay processes of each server, up to 8. They run on its machine, count toward its CPU
+//     time, and have no faults. They exclude network.rtt_ms, regions, nat_timeout_s and partitions.
 //   - faults: Each has at_s and kind. Faults may overlap. Servers are numbered 0 to 24.
 //
 // # Fault kinds

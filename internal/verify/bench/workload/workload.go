@@ -126,10 +126,7 @@ func (w *Workload) Validate() error {
 		checkRange("nat_timeout_s", w.NATTimeout, 0, maxSeconds),
 		w.Regions.validate(),
 	}
-	if w.Relays != 0 {
-		problems = append(problems, fmt.Errorf(
-			"relays is %d, expected 0: each server is its own relay, and no separate relay program exists", w.Relays))
-	}
+	problems = append(problems, w.validateRelays())
 	total := 0.0
 	for _, size := range w.GetPaymentSizes() {
 		total += w.CoinsPerPayment[size]
