@@ -102,10 +102,18 @@ One run afterwards healed in 2.17 s. It was on an overloaded host, and two other
 
 The wallets' queueing now has only the limit of a single server, since payments do not wait behind it. `storm-tenth` went from 3.56 s to 1.56 s, and its storm p99 from 53 to 45 ms, in one run each.
 
-## Wallets still starve behind a slow issuer
+## Wallets starved behind a slow issuer
 
-`slow-issuer-starves-repair` passed when it was added, and then failed in 6 of 9 runs. Usually one or two of the four wallets had repaired nothing after 60 s, and finished within a second once the syncs were fast. One took 47 s more.
+`slow-issuer-starves-repair` passed when it was added, and then failed in 6 of 9 runs. Traces of the four wallets showed two causes.
 
-**Wrong guess, or not the whole cause:** a reply of the slow issuer can wait for two syncs, which is 3 s, and a final collection and a ticket check both end after a fixed 3 s.
-With twice the announced sync delay added to both, two of four runs still did not finish in time, and the unchanged code passed once with syncs of 2 s. That change was not kept.
-Not yet examined: a wallet whose relay is the slow server, and the timeouts of a part.
+| Cause | Trace | Fix |
+|---|---|---|
+| The case stops or wipes 12 of the 25 servers at once. Each wallet loses both of its servers with a probability of 22%, and one of four does with 63%. | The wallet heard nothing, since only every fifth poll asks for an answer. The slow disk played no part. | The servers of a wallet with more than 64 coins answer alternately, which makes 441 packets an hour instead of 323. |
+| A heartbeat waits for its sync, and a peer was lost after 1 s without one. | The 13th issuer left every view for a third of the time. Relays then answered `unreachable`, and each run ended before its tickets arrived. | A peer's announced sync delay extends its timeout. |
+
+Each has a test in virtual time that fails without its fix alone.
+**A small wallet still needs up to two minutes to notice the loss of both servers.** Its coins stay spendable meanwhile.
+An answer to every poll would add 2,400 replies a second to each server of `storm-full`, whose quiet load limits the heal. Only the wallet can notice, since no other server passes its NAT.
+
+**Wrong guess:** a reply of the slow issuer can wait for two syncs, which is 3 s, and a final collection and a ticket check both end after a fixed 3 s.
+With twice the announced sync delay added to both, two of four runs still did not finish in time. That change was not kept.

@@ -27,7 +27,6 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 
 | Case | Cause |
 |---|---|
-| `slow-issuer-starves-repair` | [Not traced](gateway.md#wallets-still-starve-behind-a-slow-issuer). It failed in 6 of 9 runs, so CI leaves it out. |
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
 | `paste-discards-typed-ahead-passphrase` | The [paste prompt](terminal-truncates-pasted-payment.md) discards what arrives with its Ctrl-D. It is a regression of that fix, which was kept. |
 

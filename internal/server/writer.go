@@ -25,6 +25,7 @@ type writer struct {
 	host             Host
 	store            *store.Store
 	outbox           *outbox.Outbox
+	router           *relay.Relay
 	random           entropy.Source
 	scans            *scan.Service
 	observeTicketAge func(time.Duration)
@@ -47,8 +48,8 @@ type writer struct {
 func newWriter(config Config, members *membership.Table, router *relay.Relay, box *outbox.Outbox, random entropy.Source) *writer {
 	w := &writer{
 		host: config.Host, store: config.Store, outbox: box, random: random, observeTicketAge: config.Observer.TicketAge,
-		scans:   scan.New(config.Self, config.Store, members.GetShared(), config.Host.Now),
-		members: members, conflicts: recovery.NewConflicts(config.Logger),
+		scans:  scan.New(config.Self, config.Store, members.GetShared(), config.Host.Now),
+		router: router, members: members, conflicts: recovery.NewConflicts(config.Logger),
 	}
 	w.catchUp = recovery.NewCatchUp(members, w.store, router, w, random, config.Logger)
 	w.migration = votes.New(members, w.store, w.catchUp, config.Logger)
@@ -115,7 +116,7 @@ func (w *writer) start() {
 func (w *writer) tick() (bool, frontend.Progress) {
 	s := w.beginStep()
 	defer w.endStep(s)
-	w.members.UpdateLiveness(s.Now)
+	w.members.UpdateLiveness(w.router.GetSyncDelay, s.Now)
 	switch w.members.GetPhase() {
 	case PhaseIncarnation:
 		w.members.TickSetRead(s)

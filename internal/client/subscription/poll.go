@@ -42,15 +42,19 @@ func (s *Subscriber) poll(cause pollCause) {
 	poll.Recent = s.rpc.Engine.Ledger.ListRecentCoins()
 	isIdle := cause == causeTimer && !hasNews && poll.Pending|poll.Busy == 0 && !s.rpc.Engine.Config.IsHost &&
 		(primary.state|backup.state)&pollAuditDue == 0
+	period := uint32(keepalivePeriod)
+	if poll.IsLarge {
+		period = largeKeepalivePeriod
+	}
 	// The ID spreads the replies of wallets that started together.
-	phase, handled := (s.sequence+s.id)%keepalivePeriod, s.rpc.Engine.Ledger.ListHandled()
+	phase, handled := (s.sequence+s.id)%period, s.rpc.Engine.Ledger.ListHandled()
 	poll.IsKeepalive = isIdle && primary.isConfirmed() && poll.Handled == handled && phase != 0
 	s.hasPrimaryAnswered = poll.IsKeepalive
 	poll.AcceptsReferral = s.acceptsReferral()
 	s.sendPoll(primary, poll)
 	poll.AcceptsReferral, poll.PartnerRelay = false, s.rpc.GetRelayID(primary.server)
 	poll.Partner, poll.Handled = primary.server, s.rpc.Engine.Ledger.ListHandledFor(backup.server)
-	poll.IsKeepalive = isIdle && backup.isConfirmed() && poll.Handled == handled && phase != keepalivePeriod/2
+	poll.IsKeepalive = isIdle && backup.isConfirmed() && poll.Handled == handled && phase != period/2
 	// Both servers push every recovery to a host.
 	poll.IsBackup = !s.rpc.Engine.Config.IsHost
 	s.sendPoll(backup, poll)

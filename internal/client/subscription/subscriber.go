@@ -31,8 +31,9 @@ const (
 	// except for the first promptMoveCount while the other subscription's answers rule out an outage.
 	promptMoveCount = 2
 	// One in keepalivePeriod polls of each server asks for a reply. Either server reports the loss of the other,
-	// so this only reveals the loss of both, or of the wallet's own path.
-	keepalivePeriod = 10
+	// so this only reveals the loss of both, or of the wallet's own path. That loss delays the repair of every coin,
+	// so a large wallet has largeKeepalivePeriod, in which its servers answer alternately.
+	keepalivePeriod, largeKeepalivePeriod = 10, 2
 	// A wallet that awaits a notice polls again in case the subscription or every push was lost:
 	// after minNoticeTimeout
 	// plus noticeRoundTrips, or absentTargetTimeout if no target serves. The time doubles with each such poll.

@@ -137,11 +137,16 @@ func (t *Table) checkSeenPosition(s *step.Step, from coin.ServerIndex, seen wire
 	}
 }
 
-// UpdateLiveness removes the silent peers from the live ones.
-func (t *Table) UpdateLiveness(now time.Duration) {
+// UpdateLiveness removes the silent peers from the live ones. A heartbeat waits for its sender's sync, so a peer may
+// be silent for longer by the result of getSyncDelay, unless that is wire.MaxSyncDelay.
+func (t *Table) UpdateLiveness(getSyncDelay func(coin.ServerIndex) wire.SyncDelay, now time.Duration) {
 	peers := &t.peers
 	for peer := range peers.live.Members() {
-		if now-peers.heardAt[peer] > missedHeartbeatLimit*t.heartbeatInterval {
+		excess := now - peers.heardAt[peer] - missedHeartbeatLimit*t.heartbeatInterval
+		if excess <= 0 {
+			continue
+		}
+		if delay := getSyncDelay(peer); delay >= wire.MaxSyncDelay || excess > delay.GetDuration() {
 			peers.live, peers.serving = peers.live.Without(peer), peers.serving.Without(peer)
 		}
 	}
