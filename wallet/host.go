@@ -20,6 +20,7 @@ import (
 	"example.com/lodestone/internal/client/group"
 	"example.com/lodestone/internal/client/mint"
 	"example.com/lodestone/internal/fleetwatch"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletnet"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/internal/weakmap"
@@ -52,6 +53,9 @@ type Host struct {
 	// ownWallet is the only wallet of a directory that is not a host's.
 	ownWallet     *Wallet
 	claimWatchers [claim.KindLimit]claimWatcher
+	sentCoins     sentIndex
+	// isDelivering means that EventLog.Deliver is running.
+	isDelivering atomic.Bool
 	// reportSource is nil outside a host.
 	reportSource atomic.Pointer[client.ReportSource]
 	closed       chan struct{}
@@ -107,6 +111,7 @@ func OpenHost(ctx context.Context, directory string, options Options) (*Host, er
 
 func openHost(ctx context.Context, config walletstore.Config) (h *Host, err error) {
 	h = &Host{fleetPath: filepath.Join(config.Directory, walletstore.FleetFileName), closed: make(chan struct{})}
+	h.sentCoins.payers = map[coin.ID]uint32{}
 	for kind := range claim.KindLimit {
 		h.claimWatchers[kind].host, h.claimWatchers[kind].kind = h, kind
 	}

@@ -161,7 +161,7 @@ func (h *Host) completeGaps() error {
 	if err != nil {
 		return err
 	}
-	return h.spreadGap()
+	return cmp.Or(h.database.LogGap(), h.spreadGap())
 }
 
 // buildInitialEntries returns the entries of a new wallet, which has a gap if its ID may have been in use.

@@ -25,7 +25,7 @@ func (h *Host) openGroup() error {
 	}
 	network := h.connection.GetBulkNetwork()
 	config := network.BuildConfig(groupClientID, coin.Seed{})
-	config.Observer = &h.answers
+	config.Observer = recoveryObserver{&h.answers, h.database}
 	opened, err := group.New(group.Config{
 		Client: config, Network: network, Accounts: (*hostAccounts)(h), State: state, Handled: handled,
 		WorkerCount: runtime.GOMAXPROCS(0) / 2, OnSwept: h.recordSweptCoin,

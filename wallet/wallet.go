@@ -100,9 +100,11 @@ func (w *Wallet) connectClient(clientID uint32, entries iter.Seq[client.Entry]) 
 	config.Observer = walletObserver{&h.answers, &w.repairs}
 	config.ForEach = runInParallel
 	if h.database.IsHost && !w.isPayout {
-		config.Host = clientHost{walletnet.AccountNetwork{Connection: h.connection}, h.connection, &w.operations}
+		network := walletnet.AccountNetwork{Connection: h.connection}
+		config.Host = accountHost{clientHost{network, h.connection, &w.operations}, w}
 		config.Observer = hostedObserver{walletObserver{&h.answers, &w.repairs}}
 		w.client = client.NewAccount(config, h.group.Load(), clientID, entries)
+		h.sentCoins.addWallet(w)
 	} else {
 		w.client = client.New(config, entries)
 	}

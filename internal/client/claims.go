@@ -3,6 +3,7 @@ package client
 import (
 	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/claim"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // watchRestoredCoins starts or stops the checks of the restored coins, as the Engine's state requires.
@@ -49,4 +50,27 @@ func (c *Client) CheckClaims(kind claim.Kind, task claim.Task, source check.Repo
 		claim.CheckCoins(&c.rpc, &c.repairs, kind, task.CheckCount == 0, isStopped, then)
 	}
 	return operation.Cancel
+}
+
+// ListSentIDs returns the coins in StateSent.
+func (c *Client) ListSentIDs() []coin.ID {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.engine.Ledger.ListSentIDs()
+}
+
+// RecordClaims removes those of versions that are in StateSent. The caller has seen another wallet save
+// their next generation, which takes more servers than a check. A pending cancel finds its outcome by itself.
+func (c *Client) RecordClaims(versions []coin.Version) {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	var entries []Entry
+	for _, version := range versions {
+		if holding, _ := c.engine.Ledger.GetHolding(version.Coin); holding.Version == version && holding.State == StateSent {
+			entries = append(entries, Entry{Kind: EntrySpent, Version: version})
+		}
+	}
+	if len(entries) > 0 && c.engine.GetCloseError() == nil {
+		c.engine.Commit(entries, nil)
+	}
 }

@@ -24,7 +24,8 @@ func (d *Database) LoadCatalog() error {
 	hasIndex := false
 	err := d.file.view(func(t transaction) (err error) {
 		d.storeCount = walletNumber(t.rows.Sequence())
-		if d.IsHost {
+		err = d.eventLog.load(t)
+		if err == nil && d.IsHost {
 			hasIndex, err = d.coinIndex.load(t)
 		}
 		return err

@@ -45,7 +45,7 @@ func (d *Database) takeBatches() (batches []batch) {
 	return batches
 }
 
-func (d *Database) commit(batches []batch) error {
+func (d *Database) commit(batches []batch, logChanges []logChange) error {
 	workerCount := min(len(batches)/storesPerWorker, runtime.GOMAXPROCS(0))
 	if slices.ContainsFunc(batches, batch.hasCreation) {
 		workerCount = 1
@@ -55,6 +55,9 @@ func (d *Database) commit(batches []batch) error {
 		err := t.rows.RunInParallel(len(batches), workerCount, func(rows rowstore.Rows, index int) error {
 			return batches[index].store.writeIsolated(transaction{rows, t.keys}, batches[index].changes)
 		})
+		if err == nil {
+			err = d.eventLog.writeCommit(t, takeEvents(batches), logChanges)
+		}
 		if err != nil || !d.IsHost {
 			return err
 		}
@@ -70,6 +73,17 @@ func (d *Database) commit(batches []batch) error {
 		d.Catalog.applyUpdates(updates)
 	}
 	return err
+}
+
+// takeEvents returns the events of batches, except those of a wallet whose damage has undone its changes.
+func takeEvents(batches []batch) (events [][]byte) {
+	for _, batch := range batches {
+		if batch.store.DamageErr() == nil {
+			events = append(events, batch.store.events...)
+		}
+		batch.store.events = nil
+	}
+	return events
 }
 
 // publish ends the commit of b, which failed with commitErr unless that is nil.

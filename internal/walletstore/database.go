@@ -30,6 +30,7 @@ type Database struct {
 	// stores holds, by number, those that are in use. Queued changes keep a Store in use until they are committed.
 	stores    weakmap.Map[Store]
 	coinIndex coinIndex
+	eventLog  eventLog
 
 	config Config
 	lock   io.Closer
@@ -53,6 +54,9 @@ type Database struct {
 	mutex sync.Mutex
 	// awaited lists the stores with a queued callback, and hinted those with other queued changes.
 	awaited, hinted []*Store
+	// logChanges join the next commit. isLogDue starts one for them.
+	logChanges []logChange
+	isLogDue   bool
 	// committing lists the stores of the running commit.
 	committing []*Store
 	// dueHintCount is the number of stores at the start of hinted that have waited for hintDelay.
@@ -149,6 +153,7 @@ func (d *Database) Close() error {
 	d.isClosed = true
 	d.currentErr.Store(&ErrClosed)
 	d.releaseHints()
+	d.releaseLogChanges()
 	d.mutex.Unlock()
 	d.workers.Wait()
 	return errors.Join(d.err, d.file.backend.Close(), d.lock.Close())
@@ -193,11 +198,12 @@ func (d *Database) startWriter() {
 func (d *Database) runWriter() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for len(d.awaited) > 0 || d.dueHintCount > 0 {
-		batches := d.takeBatches()
-		if d.err == nil && len(batches) > 0 {
+	for len(d.awaited) > 0 || d.dueHintCount > 0 || d.isLogDue {
+		batches, logChanges := d.takeBatches(), d.logChanges
+		d.logChanges, d.isLogDue = nil, false
+		if d.err == nil && len(batches)+len(logChanges) > 0 {
 			d.mutex.Unlock()
-			err := d.commit(batches)
+			err := d.commit(batches, logChanges)
 			d.mutex.Lock()
 			if err != nil {
 				d.err = describeFailure(d.config.addRecoveryAdvice(err))
@@ -212,6 +218,7 @@ func (d *Database) runWriter() {
 		d.committing = fifo.Truncate(d.committing)
 		// Starting hundreds of goroutines under the mutex would hold up every request.
 		d.mutex.Unlock()
+		d.eventLog.finishCommit(logChanges, commitErr)
 		for index := range batches {
 			batches[index].startCallbacks()
 		}

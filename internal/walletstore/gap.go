@@ -70,7 +70,7 @@ func (d *Database) SetGap(gap Gap) error {
 		return err
 	}
 	d.gap.Store(&gap)
-	return nil
+	return d.LogGap()
 }
 
 // setMayLackWallets creates or removes the file RestoredFileName of a host. The caller then syncs the directory.

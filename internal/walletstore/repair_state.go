@@ -10,6 +10,10 @@ import (
 
 // StoreRepairState durably replaces the state of a host's repairs. Damage of its page loses it, without an error.
 func (d *Database) StoreRepairState(state []byte) error {
+	// No notice repeats a recovery that the state has, so its event must be durable first.
+	if err := d.commitLogChange(logChange{}, 0); err != nil {
+		return err
+	}
 	return d.file.update(func(t transaction) error { return t.putHostRow(tableRepairState, state) })
 }
 

@@ -52,6 +52,8 @@ type Store struct {
 	tracker operation.Tracker
 	account accountTracker
 	ids     idGenerator
+	// events holds the encoded events of the running commit.
+	events [][]byte
 }
 
 // queue holds what waits for the next commit of a Store.
@@ -206,8 +208,10 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 	for index, item := range changes {
 		if item.creation != nil {
 			err = s.writeContent(t, item.creation)
-		} else if item.isClosure {
+			s.addCreationEvents(item.creation)
+		} else if item.isClosure && !s.header.isClosed {
 			s.header.isClosed = true
+			s.addEvent(Event{Kind: EventWalletClosed})
 		}
 		if err != nil {
 			return err
@@ -227,6 +231,7 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 			s.header.lastID = write.Record.ID
 		}
 		s.tagKeyChange(t, write.Record, write.Previous)
+		s.addOperationEvent(write.Record, write.Previous)
 		if err := t.putOperation(s.number, write.Record, write.Previous); err != nil {
 			return err
 		}

@@ -12,13 +12,25 @@ func (t transaction) putSummaryRow(number walletNumber, operation *Operation) er
 	if len(operation.Coins) <= MaxSummaryCoins {
 		return nil
 	}
+	return t.putRow(buildRowKey(number, tableSummary, operation.ID), appendSummary(nil, operation))
+}
+
+func appendSummary(buffer []byte, operation *Operation) []byte {
 	summary := *operation
-	summary.Coins = summary.Coins[:MaxSummaryCoins]
-	row := appendOperation(nil, &summary)
+	summary.Coins = summary.Coins[:min(len(summary.Coins), MaxSummaryCoins)]
+	buffer = appendOperation(buffer, &summary)
 	for _, count := range operation.StatusCounts {
-		row = binary.AppendUvarint(row, uint64(count))
+		buffer = binary.AppendUvarint(buffer, uint64(count))
 	}
-	return t.putRow(buildRowKey(number, tableSummary, operation.ID), row)
+	return buffer
+}
+
+func (d *decoder) readSummary() *Operation {
+	summary := d.readOperation()
+	for status := range summary.StatusCounts {
+		summary.StatusCounts[status] = int(d.readUint32())
+	}
+	return summary
 }
 
 // operationDecoder reads the operation whose row has key and value.
@@ -44,11 +56,6 @@ func (t transaction) decodeSummary(key, value []byte) (summary *Operation, err e
 	if row == nil {
 		return t.decodeOperation(key, value)
 	}
-	err = t.keys.decodeRow(summaryKey, row, func(input *decoder) {
-		summary = input.readOperation()
-		for status := range summary.StatusCounts {
-			summary.StatusCounts[status] = int(input.readUint32())
-		}
-	})
+	err = t.keys.decodeRow(summaryKey, row, func(input *decoder) { summary = input.readSummary() })
 	return summary, err
 }

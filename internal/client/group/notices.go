@@ -39,6 +39,7 @@ func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, reply *wire.R
 	for _, recovery := range reply.Notice.Recoveries {
 		if e.Size.All().Has(recovery.Server) {
 			entries, isAccepted := e.Ledger.AcceptRecovery(recovery, reporter, reply.Epoch)
+			e.ReportRecovery(recovery, reply.Stamp, entries)
 			e.Commit(entries, nil)
 			if len(entries) > 0 && entries[0].Kind == ledger.EntryRecovery {
 				returned = returned.With(recovery.Server)

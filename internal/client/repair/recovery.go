@@ -27,6 +27,7 @@ func (m *Manager) applyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) 
 		if isAtRisk && wasHandled {
 			doubtful = doubtful.With(recovery.Server)
 		}
+		e.ReportRecovery(recovery, reply.Stamp, entries)
 		e.Commit(entries, nil)
 		if isAtRisk {
 			m.cancelPushes(quorum.Set(0).With(recovery.Server))

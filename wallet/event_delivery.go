@@ -1,0 +1,115 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"example.com/lodestone/internal/walletstore"
+)
+
+const (
+	// MaxEventBatchSize is the most events in one batch of [EventLog.Deliver].
+	MaxEventBatchSize = 256
+	// The delay after a failed delivery doubles from minDeliveryDelay up to maxDeliveryDelay.
+	minDeliveryDelay = 250 * time.Millisecond
+	maxDeliveryDelay = time.Minute
+)
+
+// Deliver passes the events to consume in order, one batch at a time, until ctx ends, and then returns nil.
+// It returns early with [ErrClosed] or [ErrStorage], and with [ErrInvalidRequest] if another call is running.
+//
+// It repeats a batch until consume returns nil, after delays that grow to a minute, and logs each error. The directory
+// stores each batch's bounds first, so after a crash or a failover the next call repeats exactly that batch.
+// The first call starts at the oldest event. No other call waits for consume.
+//
+// The After of a batch is the Next of the previous one, unless the directory was restored,
+// or events have reached [EventRetention] before their delivery.
+func (l EventLog) Deliver(ctx context.Context, consume func(context.Context, EventPage) error) error {
+	if l.host.isDelivering.Swap(true) {
+		return fmt.Errorf("%w: Deliver is already running", ErrInvalidRequest)
+	}
+	defer l.host.isDelivering.Store(false)
+	d := delivery{log: l, progress: l.host.database.GetDelivery()}
+	for delay := minDeliveryDelay; ctx.Err() == nil; {
+		err := d.deliverBatch(ctx, consume)
+		switch {
+		case errors.Is(err, ErrClosed) && l.host.isClosing():
+			return ErrClosed
+		case l.host.Err() != nil:
+			return l.host.Err()
+		case err == nil:
+			delay = minDeliveryDelay
+		case ctx.Err() == nil:
+			slog.Warn("events were not delivered, and will be retried", "after", d.progress.Acknowledged,
+				"undelivered_events", l.CountUndeliveredEvents(), "retry_within", delay, "error", err)
+			waitFor(ctx, delay/2+rand.N(delay/2))
+			delay = min(2*delay, maxDeliveryDelay)
+		}
+	}
+	return nil
+}
+
+func (h *Host) isClosing() bool {
+	h.lifecycleMutex.RLock()
+	defer h.lifecycleMutex.RUnlock()
+	return h.isClosed
+}
+
+// CountUndeliveredEvents returns the number of events that no [EventLog.Deliver] has stored as consumed.
+func (l EventLog) CountUndeliveredEvents() int {
+	return int(l.GetLastCursor().CountEventsSince(l.host.database.GetDelivery().Acknowledged))
+}
+
+// delivery is the state of one call of Deliver.
+type delivery struct {
+	log EventLog
+	// progress is ahead of the stored one by an acknowledgement, which the bounds of the next batch carry.
+	progress walletstore.Delivery
+}
+
+// deliverBatch passes the batch in flight, or else a new one, to consume.
+func (d *delivery) deliverBatch(ctx context.Context, consume func(context.Context, EventPage) error) error {
+	page, err := d.readBatch(ctx)
+	if err != nil || len(page.Events) == 0 {
+		return err
+	}
+	d.progress = walletstore.Delivery{Acknowledged: page.After, BatchEnd: page.Next}
+	if err := d.storeProgress(len(page.Events) == MaxEventBatchSize); err != nil {
+		return err
+	}
+	if err := consume(ctx, page); err != nil {
+		return err
+	}
+	d.progress.Acknowledged = page.Next
+	if d.log.GetLastCursor() == page.Next || ctx.Err() != nil {
+		return d.storeProgress(false)
+	}
+	return nil
+}
+
+func (d *delivery) storeProgress(isUrgent bool) error {
+	if database := d.log.host.database; d.progress != database.GetDelivery() {
+		return database.StoreDelivery(d.progress, isUrgent)
+	}
+	return nil
+}
+
+// readBatch returns an empty page if no event has come for a while.
+func (d *delivery) readBatch(ctx context.Context) (EventPage, error) {
+	query := EventQuery{After: &d.progress.Acknowledged, Limit: MaxEventBatchSize, Wait: time.Hour}
+	if count := d.progress.BatchEnd.CountEventsSince(d.progress.Acknowledged); count > 0 {
+		query.Limit = int(count)
+	}
+	page, err := d.log.Read(ctx, query)
+	if !errors.Is(err, ErrEventCursorExpired) {
+		return page, err
+	}
+	if d.progress != (walletstore.Delivery{}) {
+		slog.Error("events have expired before their delivery, which continues at the oldest one", "error", err)
+	}
+	return d.log.Read(ctx, EventQuery{Limit: MaxEventBatchSize})
+}
