@@ -70,17 +70,24 @@ func (c *call) checkToken(token string, required access) error {
 		required == accessBackup && isSameSecret(token, *c.options.Credentials.backupToken.Load()),
 		required == accessMetrics && isSameSecret(token, *c.options.Credentials.metricsToken.Load()):
 		return nil
+	case c.options.Credentials.findScopes(token) != 0:
+		return c.checkScopes(c.options.Credentials.findScopes(token))
 	case required == accessWallet && c.tokens != nil:
 		id := c.request.PathValue(walletParameter)
 		isValid, err := c.tokens.checkToken(id, token)
 		// A wallet that is closed in the host too refuses every request itself, except for the repeat of a stored transfer.
 		if errors.Is(err, wallet.ErrAccountClosed) {
 			if _, hostErr := c.host.Wallet(id); errors.Is(hostErr, wallet.ErrAccountClosed) {
-				return nil
+				err = nil
 			}
 		}
-		if isValid || err != nil {
+		if err != nil {
 			return err
+		}
+		if scopes := parseTokenPrefix(token); isValid && scopes != allScopes {
+			return c.checkScopes(scopes)
+		} else if isValid {
+			return nil
 		}
 	}
 	return errTokenRequired

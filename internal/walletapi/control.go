@@ -1,7 +1,6 @@
 package walletapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -38,7 +37,10 @@ func ListenOnControlSocket(directory string) (net.Listener, error) {
 }
 
 func listControlRoutes() []route {
-	return []route{{http.MethodPost, backupPath, accessPublic, nil, false, (*call).serveControlBackup}}
+	return []route{
+		{http.MethodPost, backupPath, accessPublic, nil, false, (*call).serveControlBackup},
+		buildEventLogRoute(accessPublic),
+	}
 }
 
 // controlBackupRequest carries the passphrase as bytes, because a passphrase file need not be UTF-8.
@@ -78,12 +80,8 @@ func (d Daemon) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 // WriteBackup copies a backup to output. If the daemon has a passphrase, that encrypts
 // the backup, and any other options.Passphrase is [wallet.ErrWrongPassphrase].
 func (d Daemon) WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) (isEncrypted bool, err error) {
-	body, _ := json.Marshal(controlBackupRequest{[]byte(options.Passphrase), options.SeedOnly, options.SkipDamaged}) // Bytes and Booleans always encode.
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+backupPath, bytes.NewReader(body))
-	if err != nil {
-		return false, err
-	}
-	response, err := (&http.Transport{DisableKeepAlives: true, DialContext: d.dial}).RoundTrip(request)
+	body := controlBackupRequest{[]byte(options.Passphrase), options.SeedOnly, options.SkipDamaged}
+	response, err := d.send(ctx, DaemonRequest{Method: http.MethodPost, Path: backupPath, Body: body})
 	if err != nil {
 		return false, fmt.Errorf("ask the daemon for a backup: %w", err)
 	}

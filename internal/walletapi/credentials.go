@@ -16,6 +16,8 @@ const maxPEMFileSize = 1 << 20
 type CredentialFiles struct {
 	// Token can spend. MetricsToken opens only /metrics, and BackupToken only the backup routes.
 	Token, MetricsToken, BackupToken string
+	// ReadToken, ReceiveToken and SendToken have that scope in every wallet. Each may be empty, for no such token.
+	ReadToken, ReceiveToken, SendToken string
 	// Certificate and Key are PEM files, or empty for plain HTTP.
 	Certificate, Key string
 }
@@ -24,7 +26,9 @@ type CredentialFiles struct {
 type Credentials struct {
 	files                            CredentialFiles
 	token, metricsToken, backupToken atomic.Pointer[string]
-	certificate                      atomic.Pointer[tls.Certificate]
+	// scopedTokens is indexed like scopeNames. An element without a file is nil.
+	scopedTokens [len(scopeNames)]atomic.Pointer[string]
+	certificate  atomic.Pointer[tls.Certificate]
 }
 
 // LoadCredentials reads files. [Serve] then follows their changes.
@@ -36,6 +40,11 @@ func LoadCredentials(files CredentialFiles) (*Credentials, error) {
 // reloadFiles keeps the previous value of each file that fails, and returns their errors.
 func (c *Credentials) reloadFiles() error {
 	err := errors.Join(reloadToken(&c.token, c.files.Token), reloadToken(&c.metricsToken, c.files.MetricsToken), reloadToken(&c.backupToken, c.files.BackupToken))
+	for index, path := range [...]string{c.files.ReadToken, c.files.ReceiveToken, c.files.SendToken} {
+		if path != "" {
+			err = errors.Join(err, reloadToken(&c.scopedTokens[index], path))
+		}
+	}
 	if c.files.Certificate == "" {
 		return err
 	}
@@ -46,8 +55,24 @@ func (c *Credentials) reloadFiles() error {
 	return errors.Join(err, certificateErr)
 }
 
-func (c *Credentials) getTokens() [3]string {
-	return [...]string{*c.token.Load(), *c.metricsToken.Load(), *c.backupToken.Load()}
+func (c *Credentials) getTokens() [3 + len(scopeNames)]string {
+	tokens := [3 + len(scopeNames)]string{*c.token.Load(), *c.metricsToken.Load(), *c.backupToken.Load()}
+	for index := range c.scopedTokens {
+		if token := c.scopedTokens[index].Load(); token != nil {
+			tokens[3+index] = *token
+		}
+	}
+	return tokens
+}
+
+// findScopes returns the scopes whose files hold token. One file may serve several.
+func (c *Credentials) findScopes(token string) (scopes scopeSet) {
+	for index := range c.scopedTokens {
+		if expected := c.scopedTokens[index].Load(); expected != nil && isSameSecret(token, *expected) {
+			scopes |= 1 << index
+		}
+	}
+	return scopes
 }
 
 func reloadToken(current *atomic.Pointer[string], path string) error {

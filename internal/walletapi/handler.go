@@ -22,8 +22,9 @@ import (
 
 // service holds what all requests share.
 type service struct {
-	options Options
-	backend backend
+	options  Options
+	backend  backend
+	eventLog wallet.EventLog
 	// host, tokens and sends are nil if backend is one wallet.
 	host   *wallet.Host
 	tokens *TokenStore

@@ -27,6 +27,7 @@ func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, to
 	}
 	s := newService(options)
 	s.backend, s.host, s.tokens = host, host, tokens
+	s.eventLog = host.EventLog()
 	s.sends = newSendQueue(sendSlotCount, sendSlotLease, maxSendQueueTime)
 	s.metrics.addGauge("hosted_wallets", "Wallets of the host.", nil, host.WalletCount)
 	s.metrics.addBalance(func() wallet.Balance { return host.Balance().Balance })
@@ -116,6 +117,8 @@ func (c *call) listWallets() (walletPage, error) {
 type walletToken struct {
 	ID    string `json:"id"`
 	Token string `json:"token,omitempty"`
+	// Scopes is empty for a token with all rights.
+	Scopes []string `json:"scopes,omitempty"`
 }
 
 func (c *call) createWallet() (walletToken, error) {
@@ -139,19 +142,32 @@ func (c *call) createWallet() (walletToken, error) {
 	} else if err != nil {
 		return walletToken{}, err
 	}
-	token, err := c.tokens.issueToken(body.ID, body.ShouldRecover)
-	return walletToken{body.ID, token}, err
+	token, err := c.tokens.issueToken(body.ID, allScopes, body.ShouldRecover)
+	return walletToken{ID: body.ID, Token: token}, err
 }
 
 // replaceToken also replaces the token of a wallet that is damaged or missing, because its recovery keeps the token.
 func (c *call) replaceToken() (walletToken, error) {
+	var body struct {
+		Scopes []string `json:"scopes"`
+	}
+	if err := c.readJSON(maxBodySize, &body); err != nil {
+		return walletToken{}, err
+	}
+	scopes, err := parseScopes(body.Scopes)
+	if err != nil {
+		return walletToken{}, err
+	}
 	id := c.request.PathValue(walletParameter)
 	if _, walletErr := c.host.Wallet(id); walletErr != nil {
-		if hasToken, err := c.tokens.hasToken(id); !hasToken || errors.Is(walletErr, wallet.ErrAccountClosed) {
+		if hasToken, err := c.tokens.hasToken(id, scopes); !hasToken || errors.Is(walletErr, wallet.ErrAccountClosed) {
 			return walletToken{}, cmp.Or(err, convertMissingWallet(id, walletErr))
 		}
 	}
-	token, err := c.tokens.issueToken(id, false)
+	token, err := c.tokens.issueToken(id, scopes, false)
 	c.endRevokedCalls(id)
-	return walletToken{id, token}, err
+	if scopes == allScopes {
+		return walletToken{ID: id, Token: token}, err
+	}
+	return walletToken{id, token, scopes.listNames()}, err
 }

@@ -250,6 +250,25 @@ paths:
         "200": {$ref: "#/components/responses/Backup"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/event-log:
+    description: On a host it has the events of all wallets, and needs the administrator's token or that of --read-token-file.
+    servers: [{url: "http://127.0.0.1:7480"}]
+    get:
+      operationId: readEventLog
+      summary: List the events of the last 30 days, oldest first
+      parameters:
+        - name: after
+          in: query
+          description: The `next` of the previous page, or `latest` for the newest event. Without it the page starts at the oldest event.
+          schema: {type: string}
+        - $ref: "#/components/parameters/Limit"
+        - {name: wait_ms, in: query, description: The longest wait for a first event., schema: {type: integer, minimum: 0, maximum: 60000, default: 0}}
+      responses:
+        "200":
+          description: One page of events, which is empty if none came in time.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/wallets:
     description: Only on a host, for the administrator.
     servers: [{url: "http://127.0.0.1:7480"}]
@@ -286,9 +305,12 @@ paths:
     servers: [{url: "http://127.0.0.1:7480"}]
     post:
       operationId: replaceToken
-      summary: Give a wallet a new token, which ends the previous one and its running requests
+      summary: Give a wallet a new token, which ends the previous one with the same scopes and its running requests
       parameters:
         - {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/WalletID"}}
+      requestBody:
+        description: Without `scopes` the token has all rights.
+        content: {application/json: {schema: {type: object, properties: {scopes: {$ref: "#/components/schemas/Scopes"}}}}}
       responses:
         "200": {$ref: "#/components/responses/WalletToken"}
         default: {$ref: "#/components/responses/Error"}
@@ -511,6 +533,8 @@ components:
       properties:
         id: {$ref: "#/components/schemas/WalletID"}
         token: {type: string}
+        scopes: {$ref: "#/components/schemas/Scopes"}
+    Scopes: {type: array, minItems: 1, items: {type: string, enum: [read, receive, send]}}
     WalletPage:
       type: object
       description: The last page has no `next`.
@@ -729,6 +753,36 @@ components:
         progress: {$ref: "#/components/schemas/Progress"}
         coin_count: {$ref: "#/components/schemas/Count"}
         servers: {$ref: "#/components/schemas/ServerList"}
+    EventCursor: {type: string, pattern: "^[0-9]+-[0-9a-f]{16}$", description: The ID of an event. No ID recurs.}
+    LogEvent:
+      type: object
+      description: "`operation` is the item of the history as of the event's commit. Skip a `type` that you do not know."
+      required: [id, type, time]
+      properties:
+        id: {$ref: "#/components/schemas/EventCursor"}
+        type: {type: string, example: send.claimed}
+        time: {type: string, format: date-time}
+        wallet: {$ref: "#/components/schemas/WalletID"}
+        operation: {$ref: "#/components/schemas/Operation"}
+        gap: {$ref: "#/components/schemas/Gap"}
+        recovery: {$ref: "#/components/schemas/Recovery"}
+    Recovery:
+      type: object
+      description: The server may lack the coins that were received or repaired from `horizon` on. Without `horizon_time` it may lack any.
+      required: [server, incarnation, horizon]
+      properties:
+        server: {type: integer, minimum: 0, maximum: 24}
+        incarnation: {type: integer, format: int64, minimum: 2}
+        horizon: {type: integer, format: int64, minimum: 0, description: "The fleet's logical time, in units of 250 ms."}
+        horizon_time: {type: string, format: date-time}
+    EventPage:
+      type: object
+      description: The events after `after`, up to `next`. A webhook has it as `data`.
+      required: [events, after, next]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/LogEvent"}}
+        after: {$ref: "#/components/schemas/EventCursor"}
+        next: {$ref: "#/components/schemas/EventCursor"}
     Progress:
       type: object
       required: [done, total]
@@ -751,6 +805,8 @@ components:
             - other_fleet
             - unauthorized
             - forbidden_host
+            - insufficient_scope
+            - cursor_expired
             - not_found
             - unknown_cursor
             - method_not_allowed

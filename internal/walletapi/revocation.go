@@ -11,7 +11,7 @@ func (c *call) trackCall(required access) (finish func()) {
 	ctx, cancel := context.WithCancelCause(c.request.Context())
 	c.request = c.request.WithContext(ctx)
 	c.runningCalls.Store(c, func() {
-		if errors.Is(c.checkAccess(required), errUnauthorized) {
+		if err := c.checkAccess(required); errors.Is(err, errUnauthorized) || errors.Is(err, errInsufficientScope) {
 			cancel(errTokenReplaced)
 		}
 	})

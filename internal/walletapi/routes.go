@@ -53,6 +53,7 @@ func listWalletRoutes() []route {
 func listDaemonRoutes() []route {
 	return []route{
 		{http.MethodPost, backupPath, accessBackup, nil, false, (*call).serveBackup},
+		buildEventLogRoute(accessDaemon),
 		{http.MethodGet, healthPath, accessPublic, nil, false, serveJSON((*call).getHealth)},
 		{http.MethodGet, metricsPath, accessMetrics, nil, false, (*call).serveMetrics},
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestone/wallet"
+	"example.com/lodestone/webhook"
 )
 
 const (
@@ -44,6 +45,8 @@ type Options struct {
 	AllowedHosts []string
 	// ShutdownTimeout is the time that running requests get to finish.
 	ShutdownTimeout time.Duration
+	// Webhook, unless it is nil, gets every event of the log.
+	Webhook *webhook.Sender
 	// Logger receives one record for each request, without its URL, headers or body.
 	Logger *slog.Logger
 }
@@ -59,8 +62,12 @@ type backend interface {
 // up to options.ShutdownTimeout for running requests. Those that remain fail with
 // the code shutting_down, and their transfers stay stored. Serve does not close w.
 func Serve(ctx context.Context, listener net.Listener, w *wallet.Wallet, options Options) error {
+	eventLog, err := w.EventLog()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	s := newService(options)
-	s.backend = w
+	s.backend, s.eventLog = w, eventLog
 	s.metrics.addWallet(w)
 	return s.run(ctx, listener, append(listWalletRoutes(), listDaemonRoutes()...))
 }
@@ -92,6 +99,10 @@ func (s *service) run(ctx context.Context, listener net.Listener, routes []route
 			}
 			return nil
 		})
+	}
+	if s.options.Webhook != nil {
+		deliverEvents := s.prepareWebhook()
+		group.Go(func() error { return deliverEvents(workContext) })
 	}
 	startServer(listener, routes)
 	if s.options.Control != nil {

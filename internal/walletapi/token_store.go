@@ -96,26 +96,30 @@ func (s *TokenStore) update(write func(*treefile.Transaction) error) error {
 	return err
 }
 
-// issueToken durably replaces the token of walletID with a random one, and returns that.
-// With keepsExisting, it returns "" instead if walletID has a token.
-func (s *TokenStore) issueToken(walletID string, keepsExisting bool) (token string, err error) {
+// issueToken durably replaces the token of walletID and scopes with a random one, and returns that.
+// With keepsExisting, it returns "" instead if there is such a token.
+func (s *TokenStore) issueToken(walletID string, scopes scopeSet, keepsExisting bool) (token string, err error) {
+	key := buildTokenKey(walletID, scopes)
 	err = s.update(func(rows *treefile.Transaction) error {
-		if keepsExisting && rows.Get([]byte(walletID)) != nil {
+		if keepsExisting && rows.Get(key) != nil {
 			return nil
 		}
-		token = rand.Text()
+		token = scopes.buildTokenPrefix() + rand.Text()
 		digest := sha256.Sum256([]byte(token))
-		rows.AddTag(treefile.ComputeTag([]byte(walletID)))
-		return rows.Put([]byte(walletID), digest[:])
+		rows.AddTag(treefile.ComputeTag(key))
+		return rows.Put(key, digest[:])
 	})
 	return token, err
 }
 
-// checkToken reports whether token is the current one of walletID. For that of a closed account, it returns wallet.ErrAccountClosed.
+// checkToken reports whether token is a current one of walletID. For that of a closed account, it returns wallet.ErrAccountClosed.
 func (s *TokenStore) checkToken(walletID, token string) (isValid bool, err error) {
-	digest := sha256.Sum256([]byte(token))
+	digest, key := sha256.Sum256([]byte(token)), buildTokenKey(walletID, parseTokenPrefix(token))
+	if strings.Contains(walletID, "/") {
+		return false, nil // It could name the row of another wallet's scoped token.
+	}
 	err = s.database.View(func(rows *treefile.Transaction) error {
-		if isValid = subtle.ConstantTimeCompare(rows.Get([]byte(walletID)), digest[:]) == 1; isValid && rows.Get(buildClosureKey(walletID)) != nil {
+		if isValid = subtle.ConstantTimeCompare(rows.Get(key), digest[:]) == 1; isValid && rows.Get(buildClosureKey(walletID)) != nil {
 			return fmt.Errorf("wallet %q: %w", walletID, wallet.ErrAccountClosed)
 		}
 		return nil
@@ -140,12 +144,12 @@ func (s *TokenStore) hasClosure(walletID string) (bool, error) {
 	return s.hasRow(buildClosureKey(walletID))
 }
 
-// hasToken reports whether walletID, which may be any text, has a token.
-func (s *TokenStore) hasToken(walletID string) (bool, error) {
-	if strings.HasPrefix(walletID, closureKeyPrefix) {
+// hasToken reports whether walletID, which may be any text, has a token with scopes.
+func (s *TokenStore) hasToken(walletID string, scopes scopeSet) (bool, error) {
+	if strings.Contains(walletID, "/") {
 		return false, nil
 	}
-	return s.hasRow([]byte(walletID))
+	return s.hasRow(buildTokenKey(walletID, scopes))
 }
 
 func (s *TokenStore) hasRow(key []byte) (exists bool, err error) {

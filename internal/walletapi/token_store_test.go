@@ -43,7 +43,7 @@ func TestDamagedTokenStoreNeverUndoesAReplacement(t *testing.T) {
 	var versions [][]byte
 	for index := 0; index < 80 && err == nil; index++ {
 		id := fmt.Sprintf("%064d", index%40)
-		tokens[id], err = store.issueToken(id, false)
+		tokens[id], err = store.issueToken(id, allScopes, false)
 		content, readErr := os.ReadFile(filepath.Join(directory, tokenStoreFileName))
 		versions, err = append(versions, content), errors.Join(err, readErr)
 	}
@@ -73,7 +73,7 @@ func TestOneOfConcurrentRecoveriesIssuesTheToken(t *testing.T) {
 	var calls sync.WaitGroup
 	tokens := make([]string, 8)
 	for index := range tokens {
-		calls.Go(func() { tokens[index], _ = store.issueToken("alice", true) })
+		calls.Go(func() { tokens[index], _ = store.issueToken("alice", allScopes, true) })
 	}
 	calls.Wait()
 	if isValid, err := store.checkToken("alice", strings.Join(tokens, "")); !isValid {
@@ -87,10 +87,10 @@ func TestOlderTokenStoreRevivesNoReplacedToken(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	replaced, aliceErr := store.issueToken("alice", false)
-	current, bobErr := store.issueToken("bob", false)
+	replaced, aliceErr := store.issueToken("alice", allScopes, false)
+	current, bobErr := store.issueToken("bob", allScopes, false)
 	older, readErr := os.ReadFile(filepath.Join(directory, tokenStoreFileName))
-	_, err = store.issueToken("alice", false)
+	_, err = store.issueToken("alice", allScopes, false)
 	if err := errors.Join(aliceErr, bobErr, readErr, err, store.Close()); err != nil {
 		t.Fatal(err)
 	}
@@ -107,9 +107,9 @@ func TestHostRestoreCopiesWhatRevokesAReplacedToken(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	replaced, firstErr := store.issueToken("alice", false)
+	replaced, firstErr := store.issueToken("alice", allScopes, false)
 	older, readErr := os.ReadFile(filepath.Join(original, tokenStoreFileName))
-	current, secondErr := store.issueToken("alice", false)
+	current, secondErr := store.issueToken("alice", allScopes, false)
 	newer, rereadErr := os.ReadFile(filepath.Join(original, tokenStoreFileName))
 	manual, err := os.ReadFile("../../docs/http-api.md")
 	if err := errors.Join(firstErr, readErr, secondErr, rereadErr, err, store.Close()); err != nil {
@@ -178,7 +178,7 @@ func TestVersion1TokenStoreRevivesNoReplacedToken(t *testing.T) {
 	if err := errors.Join(countErr, openErr); err != nil || initialCount != 3 {
 		t.Fatalf("%d valid tokens with error %v, expected 3", initialCount, err)
 	}
-	_, issueErr := store.issueToken("alice", false)
+	_, issueErr := store.issueToken("alice", allScopes, false)
 	closeErr := store.Close()
 	if count, err := countValidTokens(directory, version1, tokens); count != 2 || errors.Join(issueErr, closeErr, err) != nil {
 		t.Errorf("%d valid tokens with error %v, expected 2", count, errors.Join(issueErr, closeErr, err))
@@ -195,7 +195,7 @@ func TestVersion1TokenStoreRevivesNoTokenThatWasReplacedBeforeAndAfterTheUpgrade
 		t.Fatal(err)
 	}
 	unloggedErr := store.update(func(rows *treefile.Transaction) error { return rows.Put([]byte("alice"), make([]byte, sha256.Size)) })
-	_, issueErr := store.issueToken("alice", false)
+	_, issueErr := store.issueToken("alice", allScopes, false)
 	closeErr := store.Close()
 	count, err := countValidTokens(directory, version1, tokens)
 	if err := errors.Join(unloggedErr, issueErr, closeErr, err); count != 2 || err != nil {

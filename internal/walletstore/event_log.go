@@ -16,6 +16,9 @@ import (
 // EventRetention is the least time for which the log keeps an event.
 const EventRetention = 30 * 24 * time.Hour
 
+// expiryDelay lets expired rows accumulate, so that few commits read them.
+const expiryDelay = time.Minute
+
 // eventLog is the ordered log of a directory. Each commit appends the events of its changes.
 type eventLog struct {
 	// head is nil before LoadCatalog.
@@ -98,7 +101,7 @@ func (l *eventLog) writeCommit(t transaction, events [][]byte, changes []logChan
 			events = append(events, encodeEvent(event))
 		}
 	}
-	if len(events) > 0 && now.Sub(l.oldestTime) > EventRetention {
+	if len(events) > 0 && now.Sub(l.oldestTime) > EventRetention+expiryDelay {
 		if err := t.runUnlessDamaged(func() error { return l.deleteExpiredRows(t, now) }); err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ func NewCommand() *cobra.Command {
 	group.Example = "  lodestone wallet init --fleet fleet.toml\n  lodestone wallet receive payment.txt\n  lodestone wallet balance"
 	addWalletFlags(group)
 	addSection(group, "Payments:", newSendCommand(), newReceiveCommand(), newPreviewCommand(), newCancelCommand(), newResendCommand(), newResumeCommand())
-	addSection(group, "Contents:", newBalanceCommand(), newListCommand(), newHistoryCommand())
+	addSection(group, "Contents:", newBalanceCommand(), newListCommand(), newHistoryCommand(), newEventsCommand())
 	addSection(group, "Health:", newCheckCommand(), newRepairCommand(), newRotateCommand())
 	addSection(group, "Setup and backup:", newInitCommand(), newPassphraseCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand())
 	addSection(group, "After a restore or a move:",

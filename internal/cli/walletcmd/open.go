@@ -18,6 +18,7 @@ import (
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
+	"example.com/lodestone/webhook"
 )
 
 const (
@@ -54,6 +55,9 @@ var exitCodes = []struct {
 	{wallet.ErrAlreadyReceived, cli.ExitAlreadyReceived},
 	{wallet.ErrOutcomeUnknown, cli.ExitOutcomeUnknown},
 	{wallet.ErrUnknownCursor, cli.ExitUnknownCursor},
+	{wallet.ErrUnknownEventCursor, cli.ExitUnknownCursor},
+	{wallet.ErrEventCursorExpired, cli.ExitUnknownCursor},
+	{webhook.ErrInvalidSecret, cli.ExitInvalidInput},
 	{wallet.ErrWrongAmount, cli.ExitWrongAmount},
 	{wallet.ErrRestoreUnfinished, cli.ExitRestoreUnfinished},
 }

@@ -36,7 +36,7 @@ func newServeCommand() *cobra.Command {
 		Short: "Serve the wallet over HTTP and repair it in the background",
 		Long: `Serve the wallet's JSON API until SIGINT or SIGTERM. Meanwhile finish pending
 transfers, notice claimed payments and repair fractured coins. The wallet stays
-locked, so of the other commands only 'backup' works.
+locked, so of the other commands only 'backup' and 'events' work.
 
 Each request needs the header 'Authorization: Bearer TOKEN', with the token from
 the token file. GET /openapi.yaml describes the routes.
@@ -68,6 +68,13 @@ wallets, each with a token of its own and with its routes under /wallets/ID.`,
 	command.Flags().StringVar(&flags.files.Certificate, "tls-cert", "", "PEM `file` with the TLS certificate chain")
 	command.Flags().StringVar(&flags.files.Key, "tls-key", "", "PEM `file` with the TLS private key")
 	command.Flags().DurationVar(&flags.options.ShutdownTimeout, "shutdown-timeout", 10*time.Second, "time that running requests get after SIGINT or SIGTERM")
+	for scope, path := range map[string]*string{
+		"read": &flags.files.ReadToken, "receive": &flags.files.ReceiveToken, "send": &flags.files.SendToken,
+	} {
+		usage := "`file` with a bearer token that has only the scope " + scope + ", created if missing"
+		command.Flags().StringVar(path, scope+"-token-file", "", usage)
+	}
+	addWebhookFlags(command)
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
 }
@@ -105,6 +112,10 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 	f.files.MetricsToken = cmp.Or(f.files.MetricsToken, filepath.Join(directory, metricsTokenFileName))
 	f.files.BackupToken = cmp.Or(f.files.BackupToken, filepath.Join(directory, backupTokenFileName))
 	if f.options.Credentials, err = walletapi.LoadCredentials(f.files); err != nil {
+		return err
+	}
+	f.options.Webhook, err = createWebhookSender(command)
+	if err != nil {
 		return err
 	}
 	host, isHost := opened.(*wallet.Host)

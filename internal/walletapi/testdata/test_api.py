@@ -1,11 +1,15 @@
 """Tests real `wallet serve` processes against the running fleet in $LODESTONE_FLEET."""
 
+import base64
 import concurrent.futures
 import contextlib
+import hmac
 import http.client
+import http.server
 import json
 import os
 import pathlib
+import queue
 import re
 import resource
 import shutil
@@ -14,6 +18,7 @@ import stat
 import subprocess
 import tempfile
 import textwrap
+import threading
 import time
 import unittest
 import unittest.mock
@@ -469,6 +474,64 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(self.get_balance(phone)["owned"], 3)
         operations = self.require_success(closed.get("/v1/history"))["operations"]
         self.assertEqual([item["kind"] for item in operations if item["kind"] != "repair"], ["send", "send", "receive"])
+
+    def test_event_log_is_followed_by_long_polling(self) -> None:
+        host, alice = self.start_host("alice")
+        start = self.require_success(host.get("/v1/event-log?after=latest"))["next"]
+        payment = self.send_coins(self.start_daemon(2), 2)
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            waiting = pool.submit(self.wait_for_event, host, start, "receive.finished")
+            self.require_success(alice.post("/v1/receive", payment, "order-1"))
+            event = waiting.result()
+        self.assertEqual((event["wallet"], event["operation"]), ("alice", alice.get("/v1/lookup?idempotency_key=order-1")[1]))
+        self.assertIn(event, run_lodestone("wallet", "events", "--dir", host.directory, "--after", start)["events"])
+        self.require_error(host.get("/v1/event-log?after=1-0000000000000000"), 404, "unknown_cursor")
+        for query in "after=1", "after=", "limit=0", "wait_ms=60001":
+            self.require_error(host.get(f"/v1/event-log?{query}"), 400, "invalid_request")
+
+    def wait_for_event(self, daemon: Daemon, cursor: str, event_type: str) -> dict:
+        while True:
+            page = self.require_success(daemon.get(f"/v1/event-log?after={cursor}&limit=1&wait_ms=60000"))
+            (event,), cursor = page["events"], page["next"]
+            if event["type"] == event_type:
+                return event
+
+    def test_webhook_is_signed_and_repeated_after_a_kill(self) -> None:
+        requests: queue.Queue = queue.Queue()
+        is_accepting = threading.Event()
+
+        class Receiver(http.server.BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                status = 204 if is_accepting.is_set() else 503
+                requests.put((status, self.headers, self.rfile.read(int(self.headers["Content-Length"]))))
+                self.send_response(status)
+                self.end_headers()
+
+        receiver = http.server.HTTPServer(("127.0.0.1", 0), Receiver)
+        threading.Thread(target=receiver.serve_forever, daemon=True).start()
+        self.addCleanup(receiver.server_close)
+        self.addCleanup(receiver.shutdown)
+        secret_path = pathlib.Path(self.create_directory(), "webhook.secret")
+        url = f"http://127.0.0.1:{receiver.server_port}/hook?code=hidden"
+        daemon = self.start_daemon(2, "--webhook-url", url, "--webhook-secret-file", secret_path)
+        _, first_headers, first_body = requests.get(timeout=TIMEOUT_SECONDS)
+        self.send_coins(daemon, 1)
+        self.wait_until(lambda: self.get_metrics(daemon)['webhook_attempts_total{result="failed"}'] > 1)
+        self.assertGreater(self.get_metrics(daemon)["undelivered_events"], 1)
+        daemon.kill()
+        is_accepting.set()
+        daemon.start()
+        self.wait_until(lambda: self.get_metrics(daemon)["undelivered_events"] == 0)
+        accepted = [(headers, body) for status, headers, body in list(requests.queue) if status == 204]
+        self.assertEqual((accepted[0][0]["webhook-id"], accepted[0][1]), (first_headers["webhook-id"], first_body))
+        secret = secret_path.read_text().strip().removeprefix("whsec_")
+        for headers, body in accepted:
+            content = f"{headers['webhook-id']}.{headers['webhook-timestamp']}.".encode() + body
+            self.assertEqual(headers["webhook-signature"], "v1," + base64.b64encode(hmac.digest(base64.b64decode(secret), content, "sha256")).decode())
+        events = [event for _, body in accepted for event in json.loads(body)["data"]["events"]]
+        self.assertEqual(events, self.require_success(daemon.get(f"/v1/event-log?limit={len(events)}"))["events"])
+        self.assertIn("send.created", [event["type"] for event in events])
+        self.assertNotRegex(daemon.log_path.read_text(), f"hidden|{re.escape(secret)}")
 
     def test_host_administration(self):
         host, *_ = self.start_host("c", "a", "b")
