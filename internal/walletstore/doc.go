@@ -42,6 +42,14 @@
 //     the repair stamp and repaired server set; and without flag 1 the memo, 8 bytes.
 //   - 16 progress (operation ID, 8 bytes): Only for an open operation of over 100 coins, whose own row is then older:
 //     the operation without coins; then for each run of its coins a length varint and a coin status, as below.
+//   - 20 events (sequence number of the last event, 8 bytes): This and the next are under wallet number 2^32 − 2, also
+//     outside a host. Version byte 1; the cursors of the preceding and of the last event, each as varints of its
+//     sequence number and its row's random nonce; Unix time in ms varint; then about 16 KiB of events at most.
+//     An event has a kind byte and its wallet's ID as bytes. Kinds 1 (new send) and 2 (outcome) add a summary;
+//     3 (wallet created) and 4 (closed) nothing; 5 (gap) the restore ID varint and the cause byte; and 6 (recovery)
+//     the server byte, and varints of the incarnation, the horizon and its Unix time in ms.
+//   - 21 event state (none): Version byte 1; the cursors of the last acknowledged event and of the end of the batch
+//     in flight; the varint of the last logged restore ID; and the last logged recovery of each server that has one.
 //
 // The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
 // while it has an open coin; "u" while its report state is not 0; "r", the kind byte and the request digest while it
