@@ -55,6 +55,8 @@ func TestHostKeepsItsWalletsApart(t *testing.T) {
 	receivePayment(t, alice, sendCoins(t, createTestWallet(t, 5).Wallet, 5).Payment)
 	sent := must(alice.Send(t.Context(), wallet.SendRequest{Count: 2, IdempotencyKey: "key"}))
 	requireError(t, must(bob.Receive(t.Context(), wallet.ReceiveRequest{Payment: sent.Payment, IdempotencyKey: "key"})).Err(), nil)
+	waitUntil(t, "alice sees the claim", func() bool { return alice.Balance().Sent == 0 })
+	sendCoins(t, alice, 1)
 	requireError(t, host.Close(), nil)
 	requireError(t, alice.Err(), wallet.ErrClosed)
 
@@ -66,7 +68,7 @@ func TestHostKeepsItsWalletsApart(t *testing.T) {
 	_, err = host.Wallet("carol")
 	requireError(t, err, wallet.ErrNotExist)
 	alice, bob = must(host.Wallet("alice")), must(host.Wallet("bob"))
-	requireEqual(t, "alice's sent count", alice.Balance().Sent, 2)
+	requireEqual(t, "alice's owned and sent coins", [2]int{alice.Balance().Owned, alice.Balance().Sent}, [2]int{2, 1})
 	requireHistoryAddsUp(t, bob, 2)
 	requireEqual(t, "kind of bob's key", must(bob.OperationByKey("key")).Kind, wallet.KindReceive)
 	_, err = bob.Payment(sent.ID)
