@@ -9,6 +9,9 @@ it is the job's own: 25 four-core servers and 28 four-core wallet machines, with
 The repair pipeline, the catch-up and the peer links have been rebuilt since commit fb49450, whose heal the restored server's cores limited.
 Does the heal now meet its target of 6 s, and which resource limits it?
 
+Open, for the same fleet: is today's code slower than 4fc1787 on the same VMs, once the heal is timed by the restored server's installs?
+Which packets and system calls make up that server's quiet load?
+
 ## Answer
 
 **The target of 6 s is missed, and the restored server's cores are still the limit.** The benchmark reported 28.1, 39.8 and 25.3 s, against a limit of 7.1 s.

@@ -15,7 +15,13 @@ from pathlib import Path
 
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 SECTOR_BYTES = 512
-METRIC_NAMES = ("queue_depth", "repair_credits", "catch_up_progress_ratio", "fixes_total", "sync_duration_seconds_")
+METRIC_NAMES = (
+    "queue_depth", "repair_", "catch_up_progress_ratio", "fixes_total", "sync_duration_seconds_", "requests_total",
+    "refusals_total",
+)
+NETWORK_COUNTERS = (
+    "Udp:InDatagrams", "Udp:OutDatagrams", "Udp:RcvbufErrors", "Tcp:InSegs", "Tcp:OutSegs", "Tcp:RetransSegs",
+)
 
 
 def read_cpu_ticks() -> dict[str, float]:
@@ -49,8 +55,12 @@ def read_network_counters() -> dict[str, float]:
     lines = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
     for names, values in zip(lines[::2], lines[1::2]):
         for name, value in zip(names, values):
-            if names[0] + name in ("Udp:InDatagrams", "Udp:OutDatagrams", "Udp:RcvbufErrors", "Tcp:RetransSegs"):
+            if names[0] + name in NETWORK_COUNTERS:
                 counters[names[0] + name] = int(value)
+    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
+        interface, *fields = line.split()
+        for name, index in {"in_bytes": 0, "in_packets": 1, "out_bytes": 8, "out_packets": 9}.items():
+            counters[interface + name] = int(fields[index])
     return counters
 
 

@@ -62,6 +62,9 @@ type Options struct {
 	WrapHandler func(Handler) Handler
 	// OnTableLoaded, if not nil, is called on another goroutine once the whole coin table is in memory.
 	OnTableLoaded func()
+	// OnInstall and OnSync are the Install and Sync of server.Observer.
+	OnInstall func(version coin.Version, position uint64)
+	OnSync    func(durablePosition uint64)
 }
 
 // process is the state of one call of Run.
@@ -223,6 +226,7 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 		Self: p.self, Size: p.Fleet.Size(), Fleet: p.Fleet.ID, ChannelKey: p.Identity.GetChannelKey(), IdentityKey: p.Identity.SigningKey, ListIdentityKeys: p.listIdentityKeys,
 		Store: coins, Host: running, StartWorker: workers.Go, Logger: p.Logger, Observer: p.metrics.NewObserver(),
 	}
+	config.Observer.Install, config.Observer.Sync = p.OnInstall, p.OnSync
 	if p.WrapHost != nil {
 		config.Host = p.WrapHost(config.Host)
 	}

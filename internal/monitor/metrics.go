@@ -124,6 +124,8 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	collect("fenced_coins", "Coins that recovery has not cleared.", float64(node.Coins.Fenced))
 	collect("open_votes", "Coins with a vote for their next owner.", float64(node.Coins.Votes))
 	collect("repair_credits", "Coins in the repairs that this server relays.", float64(node.Gateway.ActiveCoins))
+	collect("repair_allowance", "Coins that relays may have in unanswered fixes for this server.",
+		float64(node.AllowedFixCoins))
 	collect("subscribers", "Wallets subscribed to notices.", float64(node.Gateway.Subscribers))
 	collect("relay_links", "Linked separate relays of all operators.", float64(node.RelayLinks))
 	collect("ready_relays", "Separate relays to which this server refers wallets.", float64(report.countReadyRelays()))

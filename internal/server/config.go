@@ -71,6 +71,10 @@ type Config struct {
 type Observer struct {
 	// TicketAge receives the age of the oldest ticket of the fixes that are installed together.
 	TicketAge func(age time.Duration)
+	// Install receives, under the writer lock, each coin that a fix has left passing, and the log position with which
+	// that is durable. Sync receives the durable position after each Flush.
+	Install func(version coin.Version, position uint64)
+	Sync    func(durablePosition uint64)
 	// PeerLatency receives the round-trip time of each ticket check and query.
 	PeerLatency func(peer coin.ServerIndex, latency time.Duration)
 }

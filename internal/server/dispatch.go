@@ -58,11 +58,15 @@ func (w *writer) InstallFix(results []replica.Result, fix *repair.Fix, start, en
 	//safeguard:drop early-fix-raises-no-rollback-alert
 	w.catchUp.CountFixedGenerations(outcome.GenerationIncrease)
 	w.expiredTicketCount += uint64(requestCount * outcome.ExpiredTicketCount)
-	if w.observeTicketAge != nil && outcome.TicketAge != 0 {
-		w.observeTicketAge(outcome.TicketAge)
+	if w.observer.TicketAge != nil && outcome.TicketAge != 0 {
+		w.observer.TicketAge(outcome.TicketAge)
 	}
-	for _, result := range results[len(results)-(end-start):] {
+	position := w.store.Position()
+	for offset, result := range results[len(results)-(end-start):] {
 		w.fixResults[result]++
+		if result == replica.ResultPass && w.observer.Install != nil {
+			w.observer.Install(fix.GetVersion(start+offset), position)
+		}
 	}
 	return results, w.members.GetShared().GetView(), s.Now
 }

@@ -107,6 +107,9 @@ func (n *Node) Flush() error {
 	if err != nil {
 		return fmt.Errorf("commit changes of server %d: %w", n.self, err)
 	}
+	if observeSync := n.writer.observer.Sync; observeSync != nil {
+		observeSync(durablePosition)
+	}
 	n.outbox.Release(durablePosition)
 	return n.store.BeginArchive()
 }

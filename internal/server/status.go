@@ -65,6 +65,8 @@ type Status struct {
 	Coins store.Counts
 	// HasConflict means that the latest of Counters.RollbackConflicts persists.
 	HasConflict bool
+	// AllowedFixCoins is the allowance of this server as a target.
+	AllowedFixCoins int
 	// Queue depths.
 	UnsyncedMessages, PendingFixCoins, PendingQueryCoins int
 	Gateway                                              gateway.Counts
@@ -82,6 +84,7 @@ func (n *Node) GetStatus() Status {
 	status.PendingFixCoins, counters.TicketsInvalid = n.target.GetCounts()
 	counters.RelayedFrames, counters.DroppedFrames = n.relay.GetCounts()
 	status.Relays, status.RelayLinks = n.relays.DescribeRelays()
+	status.AllowedFixCoins = n.frontend.GetAllowance()
 	n.writer.fillStatus(&status)
 	return status
 }

@@ -22,13 +22,13 @@ import (
 // writer is the single writer of a Node's store. It owns the writer lock, runs the components
 // that change the store under it, and takes them through the phases of recovery.
 type writer struct {
-	host             Host
-	store            *store.Store
-	outbox           *outbox.Outbox
-	router           *relay.Relay
-	random           entropy.Source
-	scans            *scan.Service
-	observeTicketAge func(time.Duration)
+	host     Host
+	store    *store.Store
+	outbox   *outbox.Outbox
+	router   *relay.Relay
+	random   entropy.Source
+	scans    *scan.Service
+	observer Observer
 
 	// mutex is the writer lock. It guards the state of every field below.
 	mutex       sync.Mutex
@@ -47,7 +47,7 @@ type writer struct {
 
 func newWriter(config Config, members *membership.Table, router *relay.Relay, box *outbox.Outbox, random entropy.Source) *writer {
 	w := &writer{
-		host: config.Host, store: config.Store, outbox: box, random: random, observeTicketAge: config.Observer.TicketAge,
+		host: config.Host, store: config.Store, outbox: box, random: random, observer: config.Observer,
 		scans:  scan.New(config.Self, config.Store, members.GetShared(), config.Host.Now),
 		router: router, members: members, conflicts: recovery.NewConflicts(config.Logger),
 	}

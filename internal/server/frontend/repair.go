@@ -25,6 +25,8 @@ type repairFlow struct {
 	isPulling bool
 	// overload is the status of the previous Tick.
 	overload wire.OverloadStatus
+	// allowedCoins is the sum of the relays' latest allowances.
+	allowedCoins atomic.Int64
 	// gatewayView caches the result of getGatewayView.
 	gatewayView atomic.Pointer[gateway.View]
 }
@@ -66,11 +68,17 @@ func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 		announcement.View = f.buildRelayView(b)
 	}
 	allowances := f.config.Relays.Tick(&separate, &announcement, b.now)
+	var allowedCoins int64
 	for peer := range f.others.Members() {
 		status.Allowance, status.HeldCoins = allowances[peer], report.HeldCoins[peer]
 		f.config.Relay.Announce(peer, report.Load.Queueing, status)
+		allowedCoins += int64(status.Allowance)
 	}
+	f.flow.allowedCoins.Store(allowedCoins)
 }
+
+// GetAllowance returns how many coins the relays together may have in unanswered fixes for this server.
+func (f *Frontend) GetAllowance() int { return int(f.flow.allowedCoins.Load()) }
 
 func (f *Frontend) serveCollect(b *requestBatch, origin *route.Origin, nonce channel.Nonce) {
 	f.config.Gateway.HandleRequest(&b.repairs, binary.LittleEndian.Uint64(nonce[:]), &b.request, origin, b.now)

@@ -184,6 +184,11 @@ func (f *Fix) AppendCoins(ids []coin.ID, start, end int) []coin.ID {
 	return ids
 }
 
+// GetVersion returns the coin of f at index.
+func (f *Fix) GetVersion(index int) coin.Version {
+	return coin.Version{Coin: f.coins[index].id, Generation: f.coins[index].record.Generation}
+}
+
 // FindApprovedEnd returns the lowest ID above every coin of the decided f,
 // from index start up to end, that Apply may install.
 func (f *Fix) FindApprovedEnd(start, end int, size quorum.Size) (endID uint64) {

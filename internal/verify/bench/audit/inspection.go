@@ -15,15 +15,17 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// All shards together ask one server at most 1,000 times a second, about inspectedCoinsPerSecond coins.
+// All shards together ask one server at most 1,000 times a second, about sampledCoinsPerSecond coins.
+// With hosts, whose traffic the record lacks, it is inspectedCoinsPerSecond.
 const (
 	inspectionIntervalPerShard = time.Millisecond
 	inspectedCoinsPerSecond    = 40000
+	sampledCoinsPerSecond      = 10000
 	minInspectedCoinCount      = 64
 )
 
 const (
-	// After a request that shows one healed coin for each maxCoinsPerHealing that it could hold, two more follow at once.
+	// With hosts, two more follow a request that shows one healed coin for each maxCoinsPerHealing that it could hold.
 	// The inspection so keeps up with any rate of repair, and reads about that many coins for each.
 	maxCoinsPerHealing = 4
 	// maxOpenInspections bounds the unanswered requests of one shard to one server that are younger than maxSlotTime.
@@ -35,24 +37,30 @@ const (
 
 // InspectFractures reads the state of fractured coins from the servers until ctx ends, since a coin can pass
 // without a reply that shows it: the acknowledgement of its vote or fix was lost, or went to a host.
-// It spares a target while the wallets see more coins fixed than it could read.
+// The reads also test the servers' reports of their installs. With simulated wallets they are a small sample.
 func (a *Auditor) InspectFractures(ctx context.Context) {
 	shardCount := a.recorder.Plan.ShardCount
 	interval := max(control.SampleInterval, time.Duration(shardCount)*inspectionIntervalPerShard)
-	coinCount := max(int(inspectedCoinsPerSecond*interval.Seconds())/shardCount, minInspectedCoinCount)
+	rate := float64(sampledCoinsPerSecond)
+	if a.hasHosts() {
+		rate = inspectedCoinsPerSecond
+	}
+	coinCount := max(int(rate*interval.Seconds())/shardCount, minInspectedCoinCount)
 	var inspectors [coin.MaxServers]inspector
 	for server := range coin.ServerIndex(coin.MaxServers) {
 		inspectors[server] = inspector{a, server, semaphore.NewWeighted(maxOpenInspections)}
 	}
 	for control.SleepUntil(ctx, time.Now().Add(interval)) == nil {
 		for _, i := range inspectors {
-			hasMore := a.recorder.Tracker.TakeFixedCount(i.server) < coinCount
+			hasMore := true
 			for remainingCount := coinCount; hasMore && remainingCount > 0; remainingCount -= wire.MaxRequestCoins {
 				hasMore = i.startRequest(ctx, min(remainingCount, wire.MaxRequestCoins))
 			}
 		}
 	}
 }
+
+func (a *Auditor) hasHosts() bool { return a.recorder.Plan.Workload.Hosts > 0 }
 
 // inspector asks one server, so that a slow one delays no other.
 type inspector struct {
@@ -90,7 +98,7 @@ func (i inspector) startRequest(ctx context.Context, maxCount int) bool {
 	go func() {
 		reply := i.inspectCoins(ctx, i.server, ids, inspectionTimeout)
 		releaseSlot()
-		if reply != nil && tracker.CountPassing(i.server, ids)*maxCoinsPerHealing >= maxCount {
+		if reply != nil && i.hasHosts() && tracker.CountPassing(i.server, ids)*maxCoinsPerHealing >= maxCount {
 			i.startRequest(ctx, wire.MaxRequestCoins)
 			i.startRequest(ctx, wire.MaxRequestCoins)
 		}

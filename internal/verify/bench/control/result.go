@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/verify/bench/fracture"
 	"example.com/lodestone/internal/verify/checker"
@@ -35,11 +36,18 @@ type HostResult struct {
 // ServerResult is the part of a Result that only a server has.
 type ServerResult struct {
 	Starts    []ProcessStart
+	Installs  []Installs
 	DiskBytes int64
 	// Counters is the sum over the server's processes since the start of the load. No check uses it.
 	Counters server.Counters
 	// HostCounts is the traffic of the hosts with this server. Only a workload with hosts sets it.
 	HostCounts Counts
+}
+
+// Installs is the coins whose fixes a server reports to have synced by At, when it also served.
+type Installs struct {
+	At       time.Duration
+	Versions []coin.Version
 }
 
 // ProcessStart is one restart of a server.

@@ -27,10 +27,15 @@ func (t *Tracker) ObserveFixRequest(e *checker.Event) {
 	for _, version := range e.Coins {
 		index := t.config.Coins.GetCoinIndex(coin.ID(version[0]))
 		t.updateCoin(index, func(state *coinState) {
-			if version[1] == state.generation && !state.isFixSent {
-				t.servers[e.Server].inspections.addFixed(t.config.Now(), uint32(index))
+			if version[1] != state.generation {
+				return
 			}
-			state.isFixSent = state.isFixSent || version[1] == state.generation
+			if added := state.missing &^ state.fix.Servers & (1 << e.Server); added != 0 {
+				t.servers[e.Server].inspections.addFixed(t.config.Now(), uint32(index))
+				state.fix.Servers |= added
+				state.fix.FailedAt = max(state.fix.FailedAt, toMilliseconds(e.Time.Duration()))
+			}
+			state.isFixSent = true
 		})
 	}
 }
@@ -64,7 +69,7 @@ func (t *Tracker) observeReport(e reply, index int, state *coinState, report *ch
 		holdsRecord && report.HasNumber:
 		t.markPassing(e, index, state)
 	case holdsRecord && !hasVote:
-		t.markFailing(e, state)
+		t.markFailing(e, index, state)
 	}
 	if hasVote && !report.VoteLacksNumber && report.Generation == state.generation {
 		t.addAcknowledgement(e, index, report.Vote)
@@ -77,7 +82,7 @@ func (t *Tracker) observeReport(e reply, index int, state *coinState, report *ch
 // the AN in an unconfirmed vote, and its "pass" may rest on a Merkle path alone.
 func (t *Tracker) observeResult(e reply, index int, state *coinState, result string) {
 	if result == "no_number" {
-		t.markFailing(e, state)
+		t.markFailing(e, index, state)
 	} else if result == "pass" && e.Op == "fix" {
 		t.markPassing(e, index, state)
 	}
@@ -109,6 +114,7 @@ func (t *Tracker) ObserveSave(wallet int, version checker.Version, tag checker.T
 		if version[1] <= state.generation {
 			return
 		}
+		t.keepEarlierFix(index, state, at)
 		unsaved, previousOwner := t.stripes[index%stripeCount].unsaved, state.owner
 		state.generation, state.owner, state.tagPrefix = version[1], uint32(wallet), getTagPrefix(tag)
 		t.markTransferred(index, state, previousOwner, t.dropLostServers(unsaved[state.tagPrefix]).servers, at)

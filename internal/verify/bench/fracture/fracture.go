@@ -45,6 +45,7 @@ type coinState struct {
 	isInspected bool
 	// queuedServers holds the servers whose inspectionQueue has the coin.
 	queuedServers checker.ServerSet
+	fix           FixBounds
 	// wokenAt is when an earlier owner of the fractured coin came back online, or 0.
 	wokenAt time.Duration
 	// fracturedAt is when isFractured was last set.
@@ -59,7 +60,13 @@ type Healing struct {
 	Cause   Cause
 	// IsSuperseded means that a fault fractured the coin again afterwards.
 	IsSuperseded bool
-	coinIndex    uint32
+	// SeenAt is At before Fractures.ApplyInstalls, which sets it.
+	SeenAt time.Duration
+	// Owner is the wallet that had the coin at SeenAt.
+	Owner      uint32
+	Fix        Fix
+	EarlierFix *EarlierFix
+	coinIndex  uint32
 }
 
 type presence struct {
@@ -97,6 +104,7 @@ func (t *Tracker) HasFractures(wallet int) bool { return t.presence[wallet].frac
 type Wake struct {
 	// HealedAt is when the wallet next had none, or 0.
 	At, HealedAt time.Duration
+	Wallet       uint32
 }
 
 // removeFracture records that wallet has one fractured coin fewer.
@@ -108,7 +116,7 @@ func (t *Tracker) removeFracture(wallet uint32, at time.Duration) {
 	t.listsMutex.Lock()
 	defer t.listsMutex.Unlock()
 	if wokenAt := time.Duration(p.fracturedWakeAt.Swap(0)); wokenAt != 0 {
-		t.wakes = append(t.wakes, Wake{wokenAt, max(at, wokenAt)})
+		t.wakes = append(t.wakes, Wake{wokenAt, max(at, wokenAt), wallet})
 	}
 }
 
@@ -119,7 +127,9 @@ func (t *Tracker) openFracture(state *coinState, isByFault, isPresumed bool) {
 		t.presence[state.owner].fracturedCount.Add(1)
 	}
 	state.isByFault = state.isByFault || isByFault
-	state.isFixSent = state.isFixSent || t.config.HasHiddenWallets
+	if t.config.HasHiddenWallets {
+		state.isFixSent, state.fix.Servers = true, state.fix.Servers|state.missing
+	}
 }
 
 // closeFracture ends the fracture, if any. cause is 0 if the coin was not fractured after all.
@@ -129,6 +139,7 @@ func (t *Tracker) closeFracture(index int, state *coinState, at time.Duration, c
 	}
 	state.isFractured = false
 	t.removeFracture(state.owner, at)
+	defer delete(t.stripes[index%stripeCount].earlierFixes, index)
 	switch {
 	case cause == 0:
 	case state.isByFault:
@@ -144,6 +155,7 @@ func (t *Tracker) addHealing(index int, state *coinState, at time.Duration, caus
 	stripe := &t.stripes[index%stripeCount]
 	healing := Healing{
 		FracturedAt: state.fracturedAt, At: at, WokenAt: t.getWokenAt(state, state.owner), Cause: cause, coinIndex: uint32(index),
+		Owner: state.owner, Fix: t.getFix(index, state), EarlierFix: stripe.earlierFixes[index],
 	}
 	stripe.healings = append(stripe.healings, healing)
 	if cause != NotHealed && (state.isInspected || t.config.HasHiddenWallets) && t.lossCount.Load() > 0 {
@@ -172,7 +184,7 @@ func (t *Tracker) markTransferred(index int, state *coinState, previousOwner uin
 		t.presence[state.owner].fracturedCount.Add(1)
 	}
 	state.missing, state.missingSince = checker.AllServers&^acknowledged, now
-	state.isPresumed, state.isFixSent = false, false
+	state.isPresumed, state.isFixSent, state.fix = false, false, FixBounds{LackedAt: toMilliseconds(now)}
 	if state.missing == 0 {
 		t.closeFracture(index, state, now, HealedByTransfer)
 		return
@@ -190,11 +202,13 @@ func (t *Tracker) markPassing(e reply, index int, state *coinState) {
 	}
 	t.markStored(index, server)
 	state.acknowledgedAt = e.Time.Duration()
+	if state.fix.Servers&server == 0 {
+		state.fix.OthersPassedAt = max(state.fix.OthersPassedAt, toMilliseconds(state.acknowledgedAt))
+	}
 	state.isInspected = state.isInspected || e.Type == "inspection"
 	if e.Op == "fix" {
 		t.openFracture(state, t.isOutageSince(server, state.missingSince-t.config.DeliveryTimeout), false)
 		state.isFixSent = true
-		t.servers[e.Server].fixedCount.Add(1)
 	}
 	if state.missing &^= server; state.missing != 0 {
 		return
@@ -210,15 +224,16 @@ func (t *Tracker) markPassing(e reply, index int, state *coinState) {
 }
 
 // markFailing takes a reply showing that the server lacks the current AN.
-func (t *Tracker) markFailing(e reply, state *coinState) {
+func (t *Tracker) markFailing(e reply, index int, state *coinState) {
 	server := checker.ServerSet(1) << e.Server
 	switch {
 	case state.missing&server != 0:
 		state.isPresumed = false
+		state.fix.FailedAt = max(state.fix.FailedAt, toMilliseconds(e.SentAt.Duration()))
 	case e.isCurrent && e.SentAt.Duration() > max(state.missingSince, state.acknowledgedAt):
 		// The server had the AN and lost it. Without a fault, only a new round does that: it drops a transfer's vote.
 		isTransferred := state.generation > 1 && state.missingSince != 0
-		state.missing |= server
+		t.markLacking(index, state, server, e.SentAt.Duration())
 		t.openFracture(state, !isTransferred || t.isOutageSince(server, state.missingSince-t.config.DeliveryTimeout), false)
 	}
 }
@@ -226,6 +241,9 @@ func (t *Tracker) markFailing(e reply, state *coinState) {
 // MarkAudited records that the final audit showed the coin at index passing on every server.
 func (t *Tracker) MarkAudited(index int) {
 	t.updateCoin(index, func(state *coinState) {
+		if state.missing&^state.fix.Servers != 0 {
+			state.fix.OthersPassedAt = toMilliseconds(t.config.Now())
+		}
 		state.missing = 0
 		t.closeFracture(index, state, t.config.Now(), HealedUnobserved)
 	})
@@ -275,12 +293,17 @@ type Fractures struct {
 	// confirmation, or with the Cause NotHealed if that is outstanding.
 	Confirmations []Healing
 	Wakes         []Wake
+	// Origin is what a caller has subtracted from the times of Healings and Wakes, but not from those of their fixes.
+	Origin time.Duration
+	// DeliveryTimeout is that of the Config.
+	DeliveryTimeout time.Duration
 }
 
 // TakeFractures returns the fractures since its last call, and forgets when wallets were woken.
 func (t *Tracker) TakeFractures() Fractures {
 	t.listsMutex.Lock()
 	fractures := Fractures{OtherDurations: t.otherDurations, Confirmations: t.takeConfirmations(), Wakes: t.wakes}
+	fractures.DeliveryTimeout = t.config.DeliveryTimeout
 	t.otherDurations, t.wakes = nil, nil
 	t.listsMutex.Unlock()
 	for index := range t.coins {
@@ -304,7 +327,7 @@ func (t *Tracker) TakeFractures() Fractures {
 	for wallet := range t.presence {
 		t.presence[wallet].wokenAt.Store(0)
 		if wokenAt := t.presence[wallet].fracturedWakeAt.Swap(0); wokenAt != 0 {
-			fractures.Wakes = append(fractures.Wakes, Wake{At: time.Duration(wokenAt)})
+			fractures.Wakes = append(fractures.Wakes, Wake{At: time.Duration(wokenAt), Wallet: uint32(wallet)})
 		}
 	}
 	return fractures

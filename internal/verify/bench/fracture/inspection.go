@@ -21,7 +21,7 @@ type inspectionQueue struct {
 	mutex sync.Mutex
 	// recent holds the coins that were added since the last list, and rotating the others.
 	recent, rotating []uint32
-	// fixed repeats those for which a fix was sent, oldest first. Its result may wait for the wallet's next poll.
+	// fixed holds those for which a fix was sent, oldest first. Its result may wait for the wallet's next poll.
 	fixed fifo.Queue[fixedCoin]
 }
 
@@ -33,10 +33,14 @@ type fixedCoin struct {
 	dueAt time.Duration
 }
 
-// getUnverifiedServers returns the servers that should be asked about the coin.
+// getUnverifiedServers returns the servers whose rotation should have the coin. Those with a fix are left out,
+// so that the rotation reaches at once the few coins that have healed without one.
 func (t *Tracker) getUnverifiedServers(state *coinState) checker.ServerSet {
-	if state.isFractured || t.config.HasHiddenWallets {
+	switch {
+	case t.config.HasHiddenWallets:
 		return state.missing
+	case state.isFractured:
+		return state.missing &^ state.fix.Servers
 	}
 	return 0
 }
@@ -97,15 +101,15 @@ func (q *inspectionQueue) takeFixed(maxCount int, now time.Duration) (indexes []
 	return indexes
 }
 
-// listFixedCoins returns, ascending, up to maxCount coins of online wallets whose fix server may have installed.
+// listFixedCoins returns, ascending, up to maxCount coins whose fix server may have installed.
 func (t *Tracker) listFixedCoins(server coin.ServerIndex, maxCount int) (ids []coin.ID) {
 	queue, now := &t.servers[server].inspections, t.config.Now()
 	var retained []uint32
 	for indexes := queue.takeFixed(maxCount, now); len(indexes) > 0; indexes = queue.takeFixed(maxCount-len(ids), now) {
 		for _, index := range indexes {
 			state := t.getCoin(int(index))
-			isUnverified := state.isFixSent && t.getUnverifiedServers(&state)&(1<<server) != 0
-			if isUnverified && !t.presence[state.owner].isOffline.Load() {
+			isUnverified := state.missing&state.fix.Servers&(1<<server) != 0
+			if isUnverified {
 				retained, ids = append(retained, index), append(ids, t.config.Coins.GetCoinID(int(index)))
 			}
 		}
@@ -113,11 +117,6 @@ func (t *Tracker) listFixedCoins(server coin.ServerIndex, maxCount int) (ids []c
 	queue.addFixed(now, retained...)
 	slices.Sort(ids)
 	return ids
-}
-
-// TakeFixedCount returns how many coins a fix reply of server has shown passing since its last call.
-func (t *Tracker) TakeFixedCount(server coin.ServerIndex) int {
-	return int(t.servers[server].fixedCount.Swap(0))
 }
 
 // ListNextCoins returns, ascending, up to maxCount coins of online wallets that may not pass on server, or none
@@ -128,7 +127,7 @@ func (t *Tracker) ListNextCoins(server coin.ServerIndex, maxCount int) (ids []co
 	}
 	queue, bit := &t.servers[server].inspections, checker.ServerSet(1)<<server
 	var retained []uint32
-	otherCount := max(maxCount/8, 1)
+	otherCount := max(maxCount/4, 1)
 	fixedIDs := t.listFixedCoins(server, maxCount-otherCount)
 	if len(fixedIDs) > 0 {
 		ids, maxCount = slices.Clone(fixedIDs), len(fixedIDs)+otherCount

@@ -26,9 +26,7 @@ type serverHistory struct {
 	outageCount atomic.Int32
 	outageEnd   atomic.Int64
 	// resumedAt is when the first answered request after outageEnd was sent.
-	resumedAt atomic.Int64
-	// fixedCount counts the coins that fix replies have shown passing.
-	fixedCount  atomic.Uint32
+	resumedAt   atomic.Int64
 	inspections inspectionQueue
 }
 
@@ -112,7 +110,7 @@ func (t *Tracker) LoseData(servers checker.ServerSet, snapshot *Snapshot) {
 		}
 		if lost != 0 {
 			t.updateCoin(index, func(state *coinState) {
-				state.missing |= lost
+				t.markLacking(index, state, lost, now)
 				state.missingSince = now
 				t.openFracture(state, true, true)
 			})

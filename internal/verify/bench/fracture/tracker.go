@@ -1,5 +1,5 @@
 // Package fracture measures when coins fracture and heal, from the fault schedule
-// and the events of a run. No verdict depends on it.
+// and the events of a run. The servers' own times of installs only date a healing that those events show.
 package fracture
 
 import (
@@ -66,6 +66,8 @@ type stripe struct {
 	// unsaved holds, by tag prefix, the acknowledgements of transfers that have no save yet.
 	unsaved  map[uint64]acknowledgements
 	healings []Healing
+	// earlierFixes holds, by index, the EarlierFix of each fractured coin that has one.
+	earlierFixes map[int]*EarlierFix
 }
 
 // New returns a Tracker for coins that pass on every server at generation 1.
@@ -73,6 +75,7 @@ func New(config Config) *Tracker {
 	t := &Tracker{config: config, coins: make([]coinState, config.Coins.GetFirstCoinIndex(config.WalletCount)), presence: make([]presence, config.WalletCount)}
 	for index := range t.stripes {
 		t.stripes[index].unsaved = map[uint64]acknowledgements{}
+		t.stripes[index].earlierFixes = map[int]*EarlierFix{}
 	}
 	for wallet := range config.WalletCount {
 		for index, end := config.Coins.GetFirstCoinIndex(wallet), config.Coins.GetFirstCoinIndex(wallet+1); index < end; index++ {

@@ -15,9 +15,12 @@
 //   - healed_by_fix, healed_by_transfer, healed_unobserved: How each last healed: a fix was accepted, the server
 //     acknowledged a new owner's AN, or only the audit showed it passing. The last kind counts as healed at the time
 //     of the audit. Lost replies can hide that a coin passes, so every 100 ms the shards also read the state of up to
-//     4,000 fractured coins from each server, in rotation, unless more than that were just fixed. While a quarter of
-//     them pass, they read more at once. With hosts these reads are the only source, and a fractured coin that passes
-//     without a new owner counts as fixed. They lag most in the first third of a heal, which lengthens ramp_seconds.
+//     1,000 fractured coins from each server, in rotation. With hosts these reads are the only source, and a fractured
+//     coin that passes without a new owner counts as fixed. They then cover 4,000 coins, and more at once while a
+//     quarter of them pass.
+//   - refuted_installs: A fixed coin heals at the time at which its server reports the synced install, provided that
+//     a reply, a read or the audit later shows it passing. This counts the reports that precede the fix's first
+//     transmission, or a read that shows the coin failing, by over 50 ms. Any fails the run.
 //   - other_fractures, other_fracture_seconds, other_fracture_p99_seconds: Saves that a server had not acknowledged
 //     after 1 s plus the network's delay, that needed a fix, or whose vote a new round dropped, with no outage to
 //     explain it. The times are the longest and the p99 from the save until the coin passes.

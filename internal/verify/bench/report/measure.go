@@ -185,6 +185,11 @@ func (r *Report) measureHealing(t *timeline) {
 		return
 	}
 	confirmedAt := max(t.healedAt, restore.At)
+	for _, healing := range t.healings {
+		if healing.WokenAt <= restore.At && !healing.IsSuperseded {
+			confirmedAt = max(confirmedAt, healing.SeenAt)
+		}
+	}
 	for _, confirmation := range t.confirmations {
 		if confirmation.WokenAt <= restore.At {
 			confirmedAt = max(confirmedAt, confirmation.At)

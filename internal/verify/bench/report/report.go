@@ -30,6 +30,7 @@ type Report struct {
 	HealSeconds             *float64 `json:"heal_seconds"`
 	HealP99Seconds          *float64 `json:"heal_p99_seconds"`
 	ConfirmedSeconds        *float64 `json:"confirmed_seconds"`
+	RefutedInstalls         int      `json:"refuted_installs"`
 	OnlineFracturedCoins    int      `json:"online_fractured_coins"`
 	WakeToHealP99Seconds    *float64 `json:"wake_to_heal_p99_seconds"`
 	FracturedWakes          int      `json:"wakes_with_fractured_coins"`
@@ -167,7 +168,7 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	r.Hardware = describeHardware(results)
 	r.ServerMachines, r.WalletMachines = measureMachineLoad(results, control.KindServer), measureMachineLoad(results, control.KindWallets)
 	merged := timeline{starts: map[int][]control.ProcessStart{}}
-	findings := checker.NewFindings()
+	findings, installs := checker.NewFindings(), newInstallIndex(results)
 	for _, result := range results {
 		switch {
 		case result.Server != nil:
@@ -176,6 +177,8 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 		case result.Host != nil:
 			r.addHost(result)
 		default:
+			r.RefutedInstalls += result.Shard.Fractures.ApplyInstalls(installs.findInstall)
+			removeUnseenHealings(result.Shard)
 			r.addShard(result)
 			merged.addShard(result.Shard)
 			hasServer := slices.ContainsFunc(results, func(other *control.Result) bool { return other.Server != nil && other.Machine == result.Machine })
@@ -187,7 +190,7 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	r.CoinsLost, r.CoinsUnhealed = r.Findings[checker.RuleCoinLost.String()].Count, r.Findings[checker.RuleCoinUnhealed.String()].Count
 	r.Violations = findings.CountViolations() - r.CoinsLost - r.CoinsUnhealed
 	verdict := VerdictPassed
-	if len(r.Findings) > 0 {
+	if len(r.Findings) > 0 || r.RefutedInstalls > 0 {
 		verdict = VerdictFailed
 	} else if plan.SkipAudit || findings.IsAuditPartial() ||
 		slices.ContainsFunc(r.RoleFailures, func(failure control.RoleFailure) bool { return !failure.IsReplaced }) {

@@ -51,8 +51,9 @@ func (r *Report) Summarize() string {
 		r.FracturedCoins, r.HealedByFix, r.HealedByTransfer, r.HealedUnobserved, r.OtherFractures, formatFigure(r.OtherFractureSeconds, 2))
 	addLine("heal", "all %s s, 99%% %s s; woken wallets all %s s, 99%% %s s",
 		formatFigure(r.HealSeconds, 2), formatFigure(r.HealP99Seconds, 2), formatFigure(r.WokenHealSeconds, 2), formatFigure(r.WokenHealP99Seconds, 2))
-	addLine("online", "%d fractured coins, confirmed after %s s; %d wakes with fractured coins, p99 %s s to heal",
-		r.OnlineFracturedCoins, formatFigure(r.ConfirmedSeconds, 2),
+	addLine("online", "%d fractured coins, confirmed after %s s, %d installs refuted; "+
+		"%d wakes with fractured coins, p99 %s s to heal",
+		r.OnlineFracturedCoins, formatFigure(r.ConfirmedSeconds, 2), r.RefutedInstalls,
 		r.FracturedWakes, formatFigure(r.WakeToHealP99Seconds, 2))
 	addLine("recovery", "table loaded after %s s, serving after %s s; wallets knew after %s s (median), %s s (p99)",
 		formatFigure(r.TableLoadSeconds, 2), formatFigure(r.ServingSeconds, 2),

@@ -57,6 +57,8 @@ type childStatus struct {
 	// LoadedAt is zero until the whole coin table is in memory.
 	LoadedAt    time.Time
 	HostTraffic hostTraffic
+	// Installs holds those since the previous childStatus.
+	Installs []syncedInstalls
 }
 
 // RunChild runs the server that a supervisor describes on input, and writes its
@@ -84,6 +86,7 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 	}
 	w, self := &config.Plan.Workload, coin.ServerIndex(config.Index)
 	link := newHostLink(ctx, w, self)
+	var installs installLog
 	var loadedAt atomic.Pointer[time.Time]
 	loadedAt.Store(new(time.Time))
 	return runWhenPortsAreFree(ctx, daemon.Options{
@@ -93,7 +96,8 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 			FS: vfs.OS, getSyncDelay: func() time.Duration { return current.Load().SyncDelay },
 			pacer: &readPacer{getRate: func() float64 { return current.Load().ReadRate }},
 		},
-		WallClock:     func() time.Time { return time.Now().Add(current.Load().ClockSkew) },
+		WallClock: func() time.Time { return time.Now().Add(current.Load().ClockSkew) },
+		OnInstall: installs.addInstall, OnSync: installs.markSynced,
 		OnTableLoaded: func() { loadedAt.Store(new(time.Now())) },
 		WrapHost: func(host server.Host) server.Host {
 			return newFaultyHost(ctx, link.wrapHost(host), current.Load, w, self)
@@ -102,7 +106,10 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 			go writeStatus(ctx, output, func() childStatus {
 				status := handler.(*server.Node).GetStatus()
 				isServing := status.Phase == server.PhaseServing
-				return childStatus{isServing, control.GetUsage(), status.Counters, *loadedAt.Load(), link.getTraffic()}
+				return childStatus{
+					isServing, control.GetUsage(), status.Counters, *loadedAt.Load(), link.getTraffic(),
+					installs.takeSynced(),
+				}
 			})
 			return link.wrapHandler(faultyHandler{handler, current.Load})
 		},

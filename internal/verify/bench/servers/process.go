@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/lodestone/internal/verify/bench/control"
 )
 
 // process is one child of a supervisor.
@@ -29,6 +31,7 @@ type process struct {
 	mutex     sync.Mutex
 	status    childStatus
 	servingAt time.Time
+	installs  []syncedInstalls
 }
 
 // startProcess starts a child that logs to logFile. It calls fail if the child exits by itself.
@@ -76,6 +79,7 @@ func (p *process) readStatus(decoder *gob.Decoder) {
 			return
 		}
 		p.mutex.Lock()
+		p.installs, status.Installs = append(p.installs, status.Installs...), nil
 		p.status = status
 		if status.IsServing && p.servingAt.IsZero() {
 			p.servingAt = time.Now()
@@ -89,6 +93,21 @@ func (p *process) getStatus() (childStatus, time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.status, p.servingAt
+}
+
+// takeInstalls returns the installs since its last call, with times from start. One during the catch-up has
+// the time at which the process served, since no coin passes before that.
+func (p *process) takeInstalls(start time.Time) (installs []control.Installs) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, synced := range p.installs {
+		if !p.servingAt.IsZero() {
+			at := max(p.startedAt.Sub(start)+synced.At.Sub(p.startedAt), p.servingAt.Sub(start))
+			installs = append(installs, control.Installs{At: at, Versions: synced.Versions})
+		}
+	}
+	p.installs = nil
+	return installs
 }
 
 func (p *process) setConditions(next conditions) error {

@@ -303,6 +303,9 @@ func (s *supervisor) buildResult(start time.Time) *control.Result {
 	counts.Datagrams, counts.StreamMessages = int64(traffic.Datagrams), int64(traffic.StreamReplies)
 	counts.NATDrops = int64(traffic.NATDrops)
 	result.HostCounts = counts
+	for _, p := range s.processes {
+		result.Installs = append(result.Installs, p.takeInstalls(start)...)
+	}
 	for _, p := range s.processes[1:] {
 		processStart := control.ProcessStart{At: p.startedAt.Sub(start), IsAfterDataLoss: p.isAfterDataLoss}
 		status, servingAt := p.getStatus()

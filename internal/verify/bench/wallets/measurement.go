@@ -225,8 +225,10 @@ func (s *shard) buildResult() *control.Result {
 		}
 	}
 	for index, wake := range result.Fractures.Wakes {
-		result.Fractures.Wakes[index] = fracture.Wake{At: m.toRunTime(wake.At), HealedAt: m.toRunTime(wake.HealedAt)}
+		wake.At, wake.HealedAt = m.toRunTime(wake.At), m.toRunTime(wake.HealedAt)
+		result.Fractures.Wakes[index] = wake
 	}
+	result.Fractures.Origin = m.start
 	if awaited := m.awaitedRecovery.Load(); awaited != nil {
 		for index := range s.wallets {
 			if at := time.Duration(s.wallets[index].noticedAt.Load()); at > awaited.lostAt && !s.members.GoesOffline[s.members.FirstWallet+index] {
