@@ -249,24 +249,3 @@ func BenchmarkCommit(b *testing.B) {
 	})
 	requireNoError(b, s.Close())
 }
-
-// BenchmarkCatchUp writes a record without an AN for every coin, at up to 1.5 million a second.
-func BenchmarkCatchUp(b *testing.B) {
-	for b.Loop() {
-		s := mustOpen(b, newOSOptions(b))
-		stop, start := runCheckpoints(b, s), time.Now()
-		for first := 0; first < *benchmarkCoinCount; first += BlockSize {
-			for id := first; id < min(first+BlockSize, *benchmarkCoinCount); id++ {
-				state := computeMintedState(coin.ID(id))
-				state.HasNumber = false
-				s.Put(coin.ID(id), state)
-			}
-			if delay := time.Duration(first)*time.Second/1_500_000 - time.Since(start); delay > 0 || s.BufferedBytes() > 1<<20 {
-				mustFlush(b, s)
-				time.Sleep(delay)
-			}
-		}
-		stop()
-		requireNoError(b, s.Close())
-	}
-}

@@ -13,7 +13,7 @@ const (
 	minDefaultCheckpointLogBytes = 8 << 20
 	maxDefaultCheckpointLogBytes = 256 << 20
 	bytesPerCoin                 = 41
-	// checkpointBytesPerSecond limits a checkpoint's writes while the log is below twice its limit.
+	// checkpointBytesPerSecond limits a checkpoint's writes unless it is overdue.
 	checkpointBytesPerSecond = 64 << 20
 	busyPollInterval         = 100 * time.Millisecond
 	// maxCheckpointPause bounds one checkpoint's pauses, since a snapshot waits for its end.
@@ -34,6 +34,13 @@ func (s *Store) getLogSize() (size, limit int64) {
 		limit = min(max(int64(s.counts.Coins)*bytesPerCoin, minDefaultCheckpointLogBytes), maxDefaultCheckpointLogBytes)
 	}
 	return int64(s.Position() - s.checkpointPosition), min(limit, s.getLogBudget()/2)
+}
+
+// isCheckpointOverdue reports whether the log has reached both twice its limit and half the size of the table.
+// Until then, a longer replay after a crash costs less than rewriting the whole table at the disk's full speed.
+func (s *Store) isCheckpointOverdue() bool {
+	size, limit := s.getLogSize()
+	return size >= max(2*limit, int64(s.GetCounts().Coins)*bytesPerCoin/2)
 }
 
 // Checkpoint starts a new log file, rewrites the changed segment files one at a
@@ -101,11 +108,11 @@ func (s *Store) writeCheckpoint(ctx context.Context, next *manifest, isRateLimit
 }
 
 // throttleCheckpoint sleeps after a write of byteCount bytes, and then while Options.IsBusy,
-// which it adds to pause. It returns at once if the log has reached twice its limit,
-// the checkpoint is urgent, or a recovery waits for BeginArchive, which waits for the checkpoint.
+// which it adds to pause. It returns at once if the checkpoint is overdue
+// or urgent, or a recovery waits for BeginArchive, which waits for the checkpoint.
 func (s *Store) throttleCheckpoint(ctx context.Context, byteCount int, pause *time.Duration) {
 	for delay := time.Duration(byteCount) * time.Second / checkpointBytesPerSecond; ctx.Err() == nil; delay = busyPollInterval {
-		if size, limit := s.getLogSize(); size >= 2*limit || s.IsCheckpointUrgent() || s.IsArchiveRequested() {
+		if s.isCheckpointOverdue() || s.IsCheckpointUrgent() || s.IsArchiveRequested() {
 			return
 		}
 		if time.Sleep(delay); *pause >= maxCheckpointPause || s.options.IsBusy == nil || !s.options.IsBusy() {

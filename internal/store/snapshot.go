@@ -120,6 +120,7 @@ func (s *Store) lockFilesAfterSnapshots(ctx context.Context) error {
 
 // computeGrowthBytes returns by how much the files of plan can grow without a new coin: the log
 // up to twice its limit, the segments until every coin has an AN, and the segment being replaced.
+// The log grows further only into free space.
 func (s *Store) computeGrowthBytes(plan *copyPlan) int64 {
 	logSize, logLimit := s.getLogSize()
 	peakSize := int64(s.GetCounts().Coins+segmentSize)*bytesPerCoin + max(2*logLimit, logSize)

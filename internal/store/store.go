@@ -32,7 +32,8 @@ type Options struct {
 	// most 1, the store starts no goroutine and reads no clock.
 	Parallelism int
 	// IsBusy, if not nil, pauses a checkpoint for up to a minute while it returns true
-	// and the log is below twice its limit. It runs without a lock, and only if Parallelism is above 1.
+	// and the log is below twice its limit or half the size of the table.
+	// It runs without a lock, and only if Parallelism is above 1.
 	IsBusy func() bool
 	// LoadsAsync lets Open return once it has read the log, unless the witness passes. An access
 	// to a segment that is not loaded yet loads it first. Until WaitLoaded returns nil, GetCounts

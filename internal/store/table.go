@@ -169,14 +169,12 @@ func (s *segment) findLargeCell(id coin.ID) cell {
 		return cell{}
 	}
 	arrays, offset := &s.arrays[id%segmentSize/BlockSize], id%BlockSize
-	states := arrays.states.Load()
-	if states == nil {
+	states, tags, numbers := arrays.states.Load(), arrays.tags.Load(), arrays.numbers.Load()
+	// The compiler's own nil check would read the start of each array, which is one more cache miss.
+	if states == nil || tags == nil || numbers == nil {
 		return cell{}
 	}
-	return cell{
-		&states.generations[offset], &states.flags[offset/wordBits],
-		&arrays.tags.Load()[offset], &arrays.numbers.Load()[offset],
-	}
+	return cell{&states.generations[offset], &states.flags[offset/wordBits], &tags[offset], &numbers[offset]}
 }
 
 func (s *segment) findCell(id coin.ID) cell {
