@@ -2,7 +2,8 @@
 
 ## Problem
 
-The restored server's cores limit the full storm, at 8 µs a fix. The goal was 3 µs there, and a third of a wallet's 200 µs. **Both were missed.**
+The restored server's cores limit the full storm, at 8 µs a fix. The goal was 3 µs there, and a third of a wallet's 200 µs. **Tuning missed both.**
+[A fix without Merkle paths](fix-without-paths.md) came later, and replaced the figures below.
 
 ## The target
 

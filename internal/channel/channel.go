@@ -162,9 +162,10 @@ func OpenKeyedRequest(buffer, frame []byte, number coin.AuthenticityNumber) (Ses
 // SealReply returns the reply frame for plaintext. nonce must be new for each
 // call, since a replayed request may get a different answer.
 func (s *Session) SealReply(nonce Nonce, plaintext []byte) []byte {
-	frame := make([]byte, 0, ReplyOverhead+len(plaintext))
-	frame = append(append(append(frame, kindReply), s.requestNonce[:4]...), nonce[:]...)
-	return newAEAD(s.replyKey).Seal(frame, frame[requestIDEnd:], plaintext, s.requestNonce[:])
+	// The associated data shares the frame's allocation, so that s does not escape to the heap.
+	associated := append(make([]byte, 0, len(nonce)+ReplyOverhead+len(plaintext)), s.requestNonce[:]...)
+	frame := append(append(append(associated[len(nonce):], kindReply), s.requestNonce[:4]...), nonce[:]...)
+	return newAEAD(s.replyKey).Seal(frame, frame[requestIDEnd:], plaintext, associated)
 }
 
 // BuildUnknownKeyFrame returns the hint for a request that could not be opened.
