@@ -66,22 +66,27 @@ func EncodeVersion(kind string, version int, body []byte) []byte {
 func ContainsPrefix(text string) bool { return prefixPattern.MatchString(text) }
 
 // Decode returns the body of the one string of kind in text. It ignores the text around
-// that string, copies of it, and white space, invisible format characters, mail quoting
+// that string, copies of it, even damaged ones, fragments, and white space, invisible format characters, mail quoting
 // and quoted-printable line breaks within it. An error wraps [ErrMalformed] or
 // [ErrTooLarge] and never quotes the body.
 func Decode(kind string, text []byte) ([]byte, error) {
 	bodies, err := DecodeAll(kind, FirstVersion, text)
-	if len(bodies) > 0 && (err != nil || slices.ContainsFunc(bodies, func(body []byte) bool { return !bytes.Equal(body, bodies[0]) })) {
-		// Choosing one would silently drop the others.
-		return nil, fmt.Errorf("%w: the text holds more than one %s, and they differ; pass one at a time", ErrMalformed, kind)
-	} else if err != nil {
+	// Choosing one of several would silently drop the others.
+	switch {
+	case len(bodies) == 0:
 		return nil, err
+	case slices.ContainsFunc(bodies, func(body []byte) bool { return !bytes.Equal(body, bodies[0]) }):
+		return nil, fmt.Errorf("%w: the text holds more than one %s, and they differ; pass one at a time", ErrMalformed, kind)
+	case err != nil:
+		return nil, fmt.Errorf("%w: the text holds an intact %s, and a damaged one that may be another; "+
+			"pass only the intact one", ErrMalformed, kind)
 	}
 	return bodies[0], nil
 }
 
-// DecodeAll is [Decode] for one or more strings, which may differ. It returns the bodies of the valid ones in order, and the error of the first other.
-// It reads those of the highest format version up to maxVersion that text has.
+// DecodeAll is [Decode] for one or more strings, which may differ. It returns the bodies of the valid ones in order,
+// and the error of the first other that is neither a copy of one nor a fragment beside one. If text has
+// only fragments, [IsFragment] holds for the error. It reads the highest format version up to maxVersion that text has.
 func DecodeAll(kind string, maxVersion int, text []byte) (bodies [][]byte, err error) {
 	if len(text) > MaxTextSize {
 		return nil, fmt.Errorf("%w: more than %d bytes, the limit for a %s", ErrTooLarge, MaxTextSize, kind)
@@ -96,14 +101,29 @@ func DecodeAll(kind string, maxVersion int, text []byte) (bodies [][]byte, err e
 	if !hasPrefix {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, describeMissingPrefix(kind, maxVersion, text))
 	}
+	intactStarts := map[string]bool{}
+	var damaged []damagedString
+	var fragmentErr error
 	for encoded := range bytes.SplitSeq(rest, prefix) {
-		if body, bodyErr := decodeBody(kind, prefix, encoded); bodyErr == nil {
-			bodies = append(bodies, body)
-		} else if err == nil {
-			err = fmt.Errorf("%w: %w", ErrMalformed, bodyErr)
+		body, err := decodeBody(kind, prefix, encoded)
+		switch {
+		case err == nil:
+			bodies, intactStarts[getStart(encoded)] = append(bodies, body), true
+		case !isFragment(encoded):
+			damaged = append(damaged, damagedString{getStart(encoded), fmt.Errorf("%w: %w", ErrMalformed, err)})
+		case fragmentErr == nil:
+			fragmentErr = fragmentError{fmt.Errorf("%w: %w", ErrMalformed, err)}
 		}
 	}
-	return bodies, err
+	for _, other := range damaged {
+		if !intactStarts[other.start] {
+			return bodies, other.err
+		}
+	}
+	if len(bodies) == 0 {
+		return nil, fragmentErr
+	}
+	return bodies, nil
 }
 
 // decodeBody decodes the start of encoded, the text after prefix.

@@ -90,7 +90,6 @@ func TestDecodeNamesOtherCauses(t *testing.T) {
 	requireError(t, strings.Replace(string(armor.Encode("backup", nil)), "backup", "payment", 1), armor.ErrMalformed, "checksum")
 	requireError(t, strings.Replace(sampleText, "-1:", "-2:", 1), armor.ErrMalformed, "version is 2")
 	requireError(t, sampleText+"\n"+string(armor.Encode("payment", []byte("another body"))), armor.ErrMalformed, "more than one payment")
-	requireError(t, sampleText+"\n"+sampleText[:40], armor.ErrMalformed, "more than one payment")
 	requireError(t, sampleText[:len(sampleText)-3]+"\nThanks", armor.ErrMalformed, "truncated and followed by other text")
 	requireError(t, "```\n"+sampleText[:40]+"\n```", armor.ErrMalformed, "truncated at character 21")
 	requireError(t, sampleText+strings.Repeat(" ", armor.MaxTextSize), armor.ErrTooLarge, "more than 67108864 bytes")
@@ -107,4 +106,26 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("round trip gave %x with error %v", body, err)
 		}
 	})
+}
+
+func TestDecodeTellsADamagedCopyFromAnotherDamagedString(t *testing.T) {
+	body := bytes.Repeat([]byte("first "), 50)
+	text, other := string(armor.Encode("payment", body)), string(armor.Encode("payment", bytes.ToUpper(body)))
+	for name, extra := range map[string]string{
+		"start in a subject": text[:60] + "...",
+		"truncated copy":     text[:200],
+		"altered copy":       text[:100] + "!" + text[101:],
+		"copy with markup":   regexp.MustCompile(`.{30}`).ReplaceAllString(text, "$0<wbr>"),
+		"prefix in prose":    "lodestone-payment-1: " + strings.Repeat("into your wallet ", 9),
+		"bare prefix":        "lodestone-payment-1:",
+	} {
+		for _, mail := range []string{extra + "\n" + text, text + "\n" + extra} {
+			if decoded, err := armor.Decode("payment", []byte(mail)); err != nil || !bytes.Equal(decoded, body) {
+				t.Errorf("%s: %d bytes with error %v, expected the intact payment", name, len(decoded), err)
+			}
+		}
+	}
+	requireError(t, text+"\n"+other[:200], armor.ErrMalformed, "a damaged one that may be another")
+	requireError(t, other[:200]+"\n"+text, armor.ErrMalformed, "a damaged one that may be another")
+	requireError(t, text[:60]+"...\n"+text[:200], armor.ErrMalformed, "truncated: 180 characters")
 }

@@ -153,3 +153,17 @@ func TestLineEndIsNoPartOfANewPassphrase(t *testing.T) {
 		requireSuccess(t, err)
 	}
 }
+
+func TestBackupInAMailIgnoresFragments(t *testing.T) {
+	text, err := buildMerchantBackup(3).Encode("")
+	requireSuccess(t, err)
+	mail := fmt.Appendf(nil, "Subject: %s...\nPaste the line after lodestone-backup-2: below.\n%s", text[:60], text)
+	config := buildConfig(t)
+	requireSuccess(t, restoreText(t, config, mail))
+	if count := len(listOperations(t, openStore(t, config))); count != 3 {
+		t.Errorf("%d operations, expected 3", count)
+	}
+	if err := restoreText(t, buildConfig(t), text[:60]); err == nil || !strings.Contains(err.Error(), "truncated") {
+		t.Errorf("a fragment alone gives error %v, expected that it is truncated", err)
+	}
+}

@@ -2,6 +2,7 @@ package walletstore
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -54,6 +55,8 @@ type partReader struct {
 	digests map[[sha256.Size]byte]bool
 	// err is io.EOF, or the cause that the decryption and decompression of its bytes may obscure.
 	err error
+	// fragmentErr describes the first fragment that was skipped, such as the start of the backup in a mail's subject.
+	fragmentErr error
 }
 
 func newPartReader(input io.Reader) *partReader {
@@ -113,7 +116,12 @@ func (r *partReader) readParts() ([][]byte, error) {
 	case !isPart:
 		return nil, io.EOF
 	}
-	return armor.DecodeAll(backupKind, contentVersion, r.lines.Bytes())
+	parts, err := armor.DecodeAll(backupKind, contentVersion, r.lines.Bytes())
+	if armor.IsFragment(err) { // If it was a part, the content does not decode.
+		r.fragmentErr = cmp.Or(r.fragmentErr, err)
+		return nil, nil
+	}
+	return parts, err
 }
 
 // explainFailure returns the cause of a failure to decode the bytes of r.
@@ -121,5 +129,5 @@ func (r *partReader) explainFailure() error {
 	if r.err != nil && !errors.Is(r.err, io.EOF) {
 		return r.err
 	}
-	return errInvalidContent
+	return cmp.Or(r.fragmentErr, errInvalidContent)
 }
