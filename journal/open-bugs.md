@@ -28,7 +28,6 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | Case | Cause |
 |---|---|
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
-| `paste-discards-typed-ahead-passphrase` | The [paste prompt](terminal-truncates-pasted-payment.md) discards what arrives with its Ctrl-D. It is a regression of that fix, which was kept. |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
 

@@ -8,8 +8,9 @@ An independent tester, a model, pasted a payment of 8 coins at the prompt of `re
 
 **What failed.** The first version read single bytes, to leave later input for the next prompt. A second tester pressed Ctrl-D twice, and the second became part of the passphrase (`paste-leaves-ctrl-d-in-passphrase`).
 
-**Open** (`paste-discards-typed-ahead-passphrase`). A third tester wrote a passphrase together with the Ctrl-D, and it was discarded. That worked before. The fix stays, since no backup could be pasted without it.
-Leaving that input would not help: in raw mode its Enter has become no line end. Turning off only canonical mode needs code for each system, and was not tried.
+**Typed-ahead answers** (`paste-discards-typed-ahead-passphrase`). A third tester wrote a passphrase together with the Ctrl-D, and the second version discarded it.
+Leaving that input in the terminal does not help: in raw mode its Enter has become no line end. So the paste's reader now stays with the command, and a later passphrase prompt reads from it in raw mode too.
+That prompt knows Backspace, Ctrl-U and Ctrl-C, and ignores Ctrl-D. A command without a paste keeps the terminal's own line editing.
 
 **Cost.** The text is not echoed and cannot be edited. Ctrl-C ends the command with 130 but sends no signal, and Ctrl-Z, Ctrl-S and Ctrl-Q become part of the text. After SIGKILL, SIGHUP or SIGQUIT the terminal stays raw.
 

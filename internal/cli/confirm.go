@@ -1,14 +1,11 @@
 package cli
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
-
-	"example.com/lodestone/internal/textinput"
 )
 
 const yesFlag = "yes"
@@ -24,15 +21,11 @@ func Confirm(command *cobra.Command, question string) error {
 	if isConfirmed, _ := command.Flags().GetBool(yesFlag); isConfirmed {
 		return nil
 	}
-	if !IsTerminal(command.InOrStdin()) {
+	line, err := promptLine(command, question+" [y/N] ")
+	if errors.Is(err, ErrNoTerminal) {
 		return WithExitCode(ExitUsage, fmt.Errorf("%s Standard input is not a terminal; pass --%s to confirm", question, yesFlag))
 	}
-	command.PrintErr(question, " [y/N] ")
-	answer, err := textinput.ReadInterruptibly(command.Context(), func() (string, error) {
-		// End of input is an empty answer.
-		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
-		return strings.ToLower(strings.TrimSpace(line)), nil
-	})
+	answer := strings.ToLower(strings.TrimSpace(string(line)))
 	if err != nil || answer == "y" || answer == "yes" {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/textinput"
@@ -176,17 +175,11 @@ func promptNewPassphrase(command *cobra.Command, fileFlag string) (string, error
 
 // promptPassphrase reads a non-empty line from the terminal without echo. fileFlag is the alternative to suggest.
 func promptPassphrase(command *cobra.Command, prompt, fileFlag string) (string, error) {
-	descriptor := int(os.Stdin.Fd())
-	state, err := term.GetState(descriptor)
-	if err != nil {
-		return "", fmt.Errorf("%w, and standard input is not a terminal; pass --%s", wallet.ErrPassphraseRequired, fileFlag)
-	}
-	command.PrintErr(prompt)
-	passphrase, err := textinput.ReadInterruptibly(command.Context(), func() ([]byte, error) { return term.ReadPassword(descriptor) })
-	command.PrintErrln()
-	if err == nil && len(passphrase) == 0 {
+	passphrase, err := cli.PromptSecret(command, prompt)
+	if errors.Is(err, cli.ErrNoTerminal) {
+		return "", fmt.Errorf("%w, and %w; pass --%s", wallet.ErrPassphraseRequired, err, fileFlag)
+	} else if err == nil && len(passphrase) == 0 {
 		err = wallet.ErrPassphraseRequired
 	}
-	// An interrupted read has not turned the echo back on.
-	return string(passphrase), errors.Join(err, term.Restore(descriptor, state))
+	return string(passphrase), err
 }
