@@ -29,7 +29,7 @@ const (
 	startUpBytesPerSecond = 200e6
 	// Each link delivers its queued messages at random intervals of up to maxLinkInterval.
 	maxLinkInterval  = 30 * time.Millisecond
-	transfersPerTick = 4000 * int(TickInterval) / int(time.Second)
+	transfersPerTick = int(4000 * TickInterval / time.Second)
 )
 
 // startUpFleet runs server 0, the target, on real time with the goroutines of a daemon. Its

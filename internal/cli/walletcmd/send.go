@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -145,9 +146,9 @@ func newResendCommand() *cobra.Command {
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: runWithWallet(func(command *cobra.Command, arguments []string, w *wallet.Wallet) error {
-			id, err := parsePositive("ID", arguments[0])
-			if err != nil {
-				return err
+			id, err := strconv.ParseUint(arguments[0], 10, 64)
+			if err != nil || id == 0 {
+				return buildUsageError("ID is %.20q, expected a whole number of at least 1", arguments[0])
 			}
 			sent := wallet.SendResult{ID: wallet.OperationID(id), IsRepeat: true}
 			sent.Payment, err = w.Payment(sent.ID)
