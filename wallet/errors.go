@@ -24,6 +24,8 @@ var (
 	ErrPassphraseRequired = walletstore.ErrPassphraseRequired
 	// ErrWrongPassphrase means that the passphrase does not decrypt the wallet or backup.
 	ErrWrongPassphrase = walletstore.ErrWrongPassphrase
+	// ErrInvalidEncryptionKey means that an [Options.EncryptionKey] is not 32 random bytes.
+	ErrInvalidEncryptionKey = walletstore.ErrInvalidEncryptionKey
 	// ErrCorrupt means that the wallet's database is truncated, damaged or missing. Use [Restore] with a new directory;
 	// a backup from [OpenDamaged] keeps the readable history. A read that fails is another error.
 	ErrCorrupt = walletstore.ErrCorrupt

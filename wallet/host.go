@@ -125,7 +125,11 @@ func openHost(ctx context.Context, config walletstore.Config) (h *Host, err erro
 	if err := h.loadCatalog(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
-	if err := h.completeGaps(); err != nil {
+	err = h.completeGaps()
+	if err == nil && config.IsReadOnly {
+		err = h.database.RefuseChanges()
+	}
+	if err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	return h, nil

@@ -20,7 +20,7 @@ const maxConcurrentRestores = 4
 // [Host.Run] or [Wallet.ResumeRestore] finishes. [Host.RecoverWallet] adds the wallets that
 // were created after the backup. It can be repeated, like [Restore]. The error to expect, besides those of the input, is [ErrExists].
 func RestoreHost(ctx context.Context, directory string, input io.Reader, options RestoreOptions) (*Host, error) {
-	h, err := createRestored(ctx, buildHostConfig(directory, Options{Passphrase: options.Passphrase}), input, options)
+	h, err := createRestored(ctx, buildHostConfig(directory, options.buildOptions()), input, options)
 	if err != nil {
 		return nil, fmt.Errorf("restore host: %w", err)
 	}

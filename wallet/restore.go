@@ -17,11 +17,19 @@ import (
 type RestoreOptions struct {
 	// Passphrase decrypts the backup if it is encrypted, and encrypts the new wallet unless it is empty.
 	Passphrase string
+	// EncryptionKey, unless it is empty, encrypts the new wallet instead of Passphrase; see [Options.EncryptionKey].
+	EncryptionKey []byte
+	// KeyCache is optional.
+	KeyCache *KeyCache
 	// Fleet replaces the fleet file in the backup, and the one that an earlier call stored, unless it lacks one of their successions.
 	// A seed-only backup requires it.
 	Fleet *fleet.Fleet
 	// OnProgress may be nil. It runs on other goroutines and must not block.
 	OnProgress func(Progress)
+}
+
+func (o RestoreOptions) buildOptions() Options {
+	return Options{Passphrase: o.Passphrase, EncryptionKey: o.EncryptionKey, KeyCache: o.KeyCache}
 }
 
 // RestoreReport is a result of [Restore].
@@ -54,7 +62,7 @@ func RestoreFrom(ctx context.Context, directory string, input io.Reader, options
 			err = fmt.Errorf("restore: %w", err)
 		}
 	}()
-	h, err := createRestored(ctx, buildStoreConfig(directory, Options{Passphrase: options.Passphrase}), input, options)
+	h, err := createRestored(ctx, buildStoreConfig(directory, options.buildOptions()), input, options)
 	if err != nil {
 		return report, err
 	}
@@ -104,7 +112,7 @@ func (h *Host) beginRestores() error {
 // unless a succession would be lost. If config has a Key, its last step creates the key file, also if it then reports a damaged wallet.
 func prepareExisting(ctx context.Context, config walletstore.Config, backup *walletstore.Backup, options RestoreOptions) (err error) {
 	plainConfig := config
-	plainConfig.Passphrase = ""
+	plainConfig.Passphrase, plainConfig.EncryptionKey, plainConfig.KeyCache = "", nil, nil
 	h, err := openHost(ctx, plainConfig)
 	isEncrypted := errors.Is(err, ErrPassphraseRequired)
 	if isEncrypted {
@@ -139,13 +147,19 @@ func prepareExisting(ctx context.Context, config walletstore.Config, backup *wal
 	if err := h.database.RefuseKeys(head.LostKeys); err != nil {
 		return err
 	}
-	if options.Fleet != nil && !bytes.Equal(h.Fleet().Encode(), backup.FleetFile) && options.Fleet.CheckDescent(h.Fleet()) == nil {
+	hasNewFleetFile := options.Fleet != nil && !bytes.Equal(h.Fleet().Encode(), backup.FleetFile) &&
+		options.Fleet.CheckDescent(h.Fleet()) == nil
+	if hasNewFleetFile && vfs.OS.IsExternal(h.fleetPath) {
+		if err := config.CheckExternalFleetFile(backup.FleetFile); err != nil {
+			return err
+		}
+	} else if hasNewFleetFile {
 		if err := vfs.WriteFile(vfs.OS, h.fleetPath, backup.FleetFile); err != nil {
 			return err
 		}
 	}
-	if config.Key != nil || !isEncrypted && options.Passphrase != "" {
-		err = h.SetPassphrase(options.Passphrase)
+	if config.Key != nil || !isEncrypted && (options.Passphrase != "" || len(options.EncryptionKey) > 0) {
+		err = h.database.ReplaceKeyFile(options.Passphrase, options.EncryptionKey)
 	}
 	if err == nil && damageErr != nil {
 		return buildDamagedDataError(damageErr)

@@ -42,10 +42,22 @@ const (
 type Options struct {
 	// Passphrase encrypts a new wallet, unless it is empty, and opens an encrypted one. Line ends around it do not count.
 	Passphrase string
+	// EncryptionKey, unless it is empty, replaces Passphrase by 32 random bytes, such as from a keystore, which need
+	// no slow key derivation. Its lowercase hexadecimal form opens the wallet as a passphrase.
+	EncryptionKey []byte
+	// KeyCache is optional.
+	KeyCache *KeyCache
+	// IsReadOnly makes Open and OpenHost change no file, so that they work on a read-only file system. The
+	// balance, the history and backups are then available, and every change fails with [ErrStorage].
+	IsReadOnly bool
 	// IsMoved states that the directory is the newest and only copy of its wallet, so that opening it begins no [Gap].
 	// Set it for one call after a deliberate move, never permanently. See [Wallet.ConfirmMove].
 	IsMoved bool
 }
+
+// KeyCache keeps the decrypted seed of the wallet that was last created or opened with it. While the key file
+// is unchanged, it opens that wallet again without a passphrase or a key derivation. The zero value is empty.
+type KeyCache = walletstore.KeyCache
 
 // Wallet is an open wallet directory, or a wallet of a [Host]. It is safe for concurrent
 // use, and only one Wallet at a time, in any process, can have a directory open.
@@ -129,7 +141,8 @@ func generateSecret() (secret [32]byte) {
 func buildStoreConfig(directory string, options Options) walletstore.Config {
 	return walletstore.Config{
 		FS: fileowner.Find(directory).NewFS(directory), Directory: directory,
-		Passphrase: options.Passphrase, IsMoved: options.IsMoved,
+		Passphrase: options.Passphrase, EncryptionKey: options.EncryptionKey, KeyCache: options.KeyCache,
+		IsMoved: options.IsMoved, IsReadOnly: options.IsReadOnly,
 	}
 }
 
@@ -200,4 +213,15 @@ func (w *Wallet) Err() error {
 // encryption if it is empty. Earlier backups keep their own passphrase.
 func (w *Wallet) SetPassphrase(passphrase string) error {
 	return w.runOnOwnHost("SetPassphrase", func() error { return w.host.SetPassphrase(passphrase) })
+}
+
+// SetEncryptionKey is [Wallet.SetPassphrase] for an [Options.EncryptionKey].
+// The error to expect is [ErrInvalidEncryptionKey].
+func (w *Wallet) SetEncryptionKey(key []byte) error {
+	return w.runOnOwnHost("SetEncryptionKey", func() error {
+		if err := walletstore.CheckEncryptionKey(key); err != nil {
+			return err
+		}
+		return w.host.database.ReplaceKeyFile("", key)
+	})
 }

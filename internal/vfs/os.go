@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"github.com/moby/sys/mountinfo"
 )
 
 // OS is the file system of the operating system. A file that root creates
@@ -112,6 +114,18 @@ func (osFS) ResolveLink(path string) (string, error) {
 		return "", fmt.Errorf("%s is a symbolic link that leads to no regular file; restore its target or remove the link", path)
 	}
 	return filepath.EvalSymlinks(path)
+}
+
+func (osFS) IsExternal(path string) bool {
+	info, err := os.Lstat(path)
+	if err != nil || info.Mode()&os.ModeSymlink != 0 {
+		return err == nil
+	}
+	if runtime.GOOS == "android" {
+		return false // Its system call filter may kill an application that calls statx or openat2.
+	}
+	isMounted, _ := mountinfo.Mounted(path) // If it is unknown, the kernel still refuses the rename.
+	return isMounted
 }
 
 func (osFS) CountHardLinks(path string) (int, error) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // ErrLocked means that another process, or another open store, holds a lock.
@@ -49,6 +50,9 @@ type FS interface {
 	// ResolveLink returns the regular file to which the symbolic link path leads, or path if that is no symbolic link.
 	// A link without such a target is an error that does not match fs.ErrNotExist: its volume may be unmounted.
 	ResolveLink(path string) (string, error)
+	// IsExternal reports whether path is a symbolic link or a mount point. Such a name belongs to the deployment,
+	// so no caller may rename it, or rename another file over it.
+	IsExternal(path string) bool
 	// CopyOwner gives path the owner and group of source if the process runs as root, and otherwise does nothing.
 	CopyOwner(source, path string) error
 	// CountHardLinks returns the number of names of the file path, or 1 on a system that does not report it.
@@ -157,6 +161,10 @@ func writeAndRename(fs FS, temporaryPath, path string, write func(File) error) e
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = fs.Rename(temporaryPath, path)
+	}
+	if errors.Is(err, syscall.EBUSY) && fs.IsExternal(path) {
+		err = fmt.Errorf("%s is a mounted file, which cannot be replaced atomically; mount its directory instead: %w",
+			path, syscall.EBUSY)
 	}
 	if err != nil {
 		_ = fs.Remove(temporaryPath) // Frees space on a full disk; err already names the cause.

@@ -70,6 +70,8 @@ type Backup struct {
 	IsRestore bool
 
 	records records
+	// workFactor replaces scryptWorkFactor unless it is 0.
+	workFactor int
 }
 
 // listRecords returns the content of b, which for a Key alone is one empty wallet, or a host without any.
@@ -116,7 +118,7 @@ func (b *Backup) Write(output io.Writer, passphrase string) error {
 	if err != nil {
 		return err
 	}
-	recipient.SetWorkFactor(scryptWorkFactor)
+	recipient.SetWorkFactor(cmp.Or(b.workFactor, scryptWorkFactor))
 	return writeAndClose(parts, func(output io.Writer) error {
 		encrypted, err := startEncryption(output, recipient)
 		if err != nil {

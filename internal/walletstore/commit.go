@@ -27,6 +27,9 @@ type batch struct {
 	onCommit func()
 }
 
+// hasChanges reports whether b does more than wait for a sync.
+func (b batch) hasChanges() bool { return len(b.changes) > 0 }
+
 // hasCreation reports whether b creates its wallet, which also changes rows of others.
 func (b batch) hasCreation() bool { return len(b.changes) > 0 && b.changes[0].creation != nil }
 
@@ -46,6 +49,9 @@ func (d *Database) takeBatches() (batches []batch) {
 }
 
 func (d *Database) commit(batches []batch, logChanges []logChange) error {
+	if d.refusesChanges.Load() && (len(logChanges) > 0 || slices.ContainsFunc(batches, batch.hasChanges)) {
+		return errReadOnly
+	}
 	workerCount := min(len(batches)/storesPerWorker, runtime.GOMAXPROCS(0))
 	if slices.ContainsFunc(batches, batch.hasCreation) {
 		workerCount = 1

@@ -1,6 +1,7 @@
 package walletstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -40,6 +41,7 @@ type Database struct {
 	// gap and mayLackWallets change under keyFileMutex.
 	gap            atomic.Pointer[Gap]
 	mayLackWallets atomic.Bool
+	refusesChanges atomic.Bool
 	// salvagedStores holds the named wallets that loaded as damaged, until the first creation. It then belongs to the writer.
 	salvagedStores []*Store
 	// workers counts the goroutines that commit or run callbacks. An idle Database has none.
@@ -104,16 +106,21 @@ func (d *Database) DeriveIdentity(name string) Identity {
 
 // SetPassphrase atomically replaces the key file with one under passphrase, or
 // with an unencrypted one if passphrase is empty.
-func (d *Database) SetPassphrase(passphrase string) error {
+func (d *Database) SetPassphrase(passphrase string) error { return d.ReplaceKeyFile(passphrase, nil) }
+
+// ReplaceKeyFile is [Database.SetPassphrase] that takes encryptionKey instead of passphrase, unless it is empty.
+func (d *Database) ReplaceKeyFile(passphrase string, encryptionKey []byte) error {
 	d.keyFileMutex.Lock()
 	defer d.keyFileMutex.Unlock()
-	if err := d.Err(); err != nil {
+	if err := cmp.Or(d.Err(), d.checkWritable()); err != nil {
 		return err
 	}
 	if err := vfs.CheckSingleName(d.config.FS, d.config.getKeyPath()); err != nil {
 		return err
 	}
-	return writeKeyFile(&d.config, d.Key, passphrase)
+	config := d.config
+	config.Passphrase, config.EncryptionKey = passphrase, encryptionKey
+	return writeKeyFile(&config, d.Key)
 }
 
 // Sync returns once everything queued earlier in any Store is synced.
@@ -228,7 +235,7 @@ func (d *Database) runWriter() {
 }
 
 func describeFailure(err error) error {
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, errReadOnly) {
 		return fmt.Errorf("%w: %w", ErrStorage, err)
 	}
 	return fmt.Errorf("%w: %w; free disk space or repair the disk, then open the wallet again", ErrStorage, err)

@@ -1,6 +1,7 @@
 package walletstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -54,10 +55,16 @@ type Config struct {
 	Directory string
 	// Passphrase encrypts the key file in Create, unless it is empty, and decrypts it in Open.
 	Passphrase string
+	// EncryptionKey, unless it is empty, is EncryptionKeySize random bytes that replace Passphrase.
+	EncryptionKey []byte
+	// KeyCache may be nil.
+	KeyCache *KeyCache
 	// IsHost selects a directory of many named wallets.
 	IsHost bool
 	// IsMoved makes Open take a copied database for the newest and only one, unless the commit log refutes that.
 	IsMoved bool
+	// IsReadOnly makes Open keep its own changes, such as a migration, in memory. See [Database.RefuseChanges].
+	IsReadOnly bool
 	// Key, unless it is nil, replaces the key file in Open. [Database.SetPassphrase] then creates that file.
 	Key *Key
 }
@@ -105,7 +112,10 @@ func AcquireLock(ctx context.Context, fileSystem vfs.FS, path string) (io.Closer
 // A restore keeps a database of the backup's seed that has lost its key file. It then leaves
 // the content of backup unread, writes no key file, and returns [ErrKeyFileMissing].
 func Create(ctx context.Context, config Config, backup *Backup) (err error) {
-	if err := backup.checkKind(config.IsHost); err != nil {
+	if config.IsReadOnly {
+		return fmt.Errorf("%s: %w", config.Directory, errReadOnly)
+	}
+	if err := cmp.Or(backup.checkKind(config.IsHost), config.checkEncryptionKey()); err != nil {
 		return err
 	}
 	if err := config.FS.MkdirAll(config.Directory); err != nil {
@@ -147,12 +157,22 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if hasDatabase {
 		return fmt.Errorf("%w in %s", ErrKeyFileMissing, config.Directory)
 	}
-	return writeKeyFile(&config, backup.Key, config.Passphrase)
+	return writeKeyFile(&config, backup.Key)
 }
 
 // replaceDatabase imports backup, and only then renames the files of any other wallet that would be overwritten.
 // The commit log keeps its name until its keys are durably refused, so that a repeat after a crash reads it again.
 func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error {
+	replacedNames := []string{databaseFileName, walletformat.LogFileName, databaseFileName + treefile.CommitLogSuffix}
+	if err := config.checkNotExternal(replacedNames); err != nil {
+		return err
+	}
+	keepsFleetFile := config.FS.IsExternal(config.getPath(FleetFileName))
+	if keepsFleetFile {
+		if err := config.CheckExternalFleetFile(backup.FleetFile); err != nil {
+			return err
+		}
+	}
 	err := importBackup(ctx, config, importedFileName, backup, func(i *importer) error {
 		loggedKeys, err := i.listKeysOfReplacedLog(config)
 		if err != nil {
@@ -160,13 +180,13 @@ func replaceDatabase(ctx context.Context, config *Config, backup *Backup) error 
 		}
 		return config.resetRollbackRecord(i.gap, append(i.lostKeys, loggedKeys...))
 	})
-	if err == nil {
+	if err == nil && !keepsFleetFile {
 		err = vfs.WriteFile(config.FS, config.getPath(importedFleetFileName), backup.FleetFile)
 	}
 	if err == nil {
-		err = preserveFiles(config, databaseFileName, walletformat.LogFileName, databaseFileName+treefile.CommitLogSuffix)
+		err = preserveFiles(config, replacedNames...)
 	}
-	if err == nil {
+	if err == nil && !keepsFleetFile {
 		err = replaceFleetFile(config)
 	}
 	if err != nil {
@@ -209,42 +229,14 @@ func renameDurably(config *Config, oldName, newName string) error {
 	return config.FS.SyncDirectory(config.Directory)
 }
 
-func writeKeyFile(config *Config, key Key, passphrase string) error {
-	text, err := (&Backup{Key: key}).Encode(passphrase)
-	if err != nil {
-		return err
-	}
-	return vfs.WriteFile(config.FS, config.getKeyPath(), text)
-}
-
-func readKeyFile(config *Config) (Key, error) {
-	if config.Key != nil {
-		return *config.Key, nil
-	}
-	text, err := vfs.ReadFile(config.FS, config.getKeyPath())
-	switch {
-	case errors.Is(err, fs.ErrNotExist) && config.IsHost:
-		return Key{}, fmt.Errorf("%w host in %s", ErrNotExist, config.Directory)
-	case errors.Is(err, fs.ErrNotExist):
-		return Key{}, fmt.Errorf("%w in %s", ErrNotExist, config.Directory)
-	case err != nil:
-		return Key{}, err
-	}
-	backup, err := ParseBackup(text, config.Passphrase)
-	if err == nil {
-		err = backup.checkKind(config.IsHost)
-	}
-	if err != nil {
-		return Key{}, fmt.Errorf("read %s: %w", config.getKeyPath(), err)
-	}
-	return backup.Key, nil
-}
-
 // Open locks the directory, migrates one of an earlier release, and returns its Database. The
 // errors to expect are [ErrNotExist], [vfs.ErrLocked], [ErrPassphraseRequired],
 // [ErrWrongPassphrase] and [ErrCorrupt]; none of them changes a file.
 // If the database is a copy, each wallet gets a gap, and the keys that are known to be lost are refused.
 func Open(ctx context.Context, config Config) (*Database, error) {
+	if config.IsReadOnly {
+		config.FS = vfs.NewOverlay(config.FS)
+	}
 	key, err := readKeyFile(&config)
 	if err != nil {
 		return nil, err
@@ -253,6 +245,7 @@ func Open(ctx context.Context, config Config) (*Database, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Passphrase, config.EncryptionKey = "", nil // The Database outlives the caller's need for them.
 	d := &Database{Key: key, config: config, lock: lock, failed: make(chan struct{})}
 	if d.file, err = migrateAndOpenFile(ctx, &config, key); err != nil {
 		return nil, errors.Join(config.addRecoveryAdvice(err), lock.Close())

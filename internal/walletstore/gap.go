@@ -53,6 +53,9 @@ func (d *Database) SetGap(gap Gap) error {
 	if err := d.Err(); err != nil || gap == previous {
 		return err
 	}
+	if err := d.checkWritable(); err != nil {
+		return err
+	}
 	record, err := d.config.readRollbackRecord()
 	if err != nil {
 		return err

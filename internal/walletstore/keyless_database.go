@@ -90,5 +90,5 @@ func CreateKeyFile(ctx context.Context, config Config, backup *Backup) (err erro
 	if err := d.RefuseKeys(head.LostKeys); err != nil {
 		return err
 	}
-	return d.SetPassphrase(config.Passphrase)
+	return d.ReplaceKeyFile(config.Passphrase, config.EncryptionKey)
 }

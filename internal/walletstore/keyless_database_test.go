@@ -109,9 +109,12 @@ func TestRestoreKeepsTheLinkedDatabaseOfAnotherWallet(t *testing.T) {
 	requireSuccess(t, createStore(t, volume).database.Close(), os.Symlink(volume.getPath(databaseFileName), config.getPath(databaseFileName)))
 	other.Seed[0]++
 	other.IsRestore = true
-	requireSuccess(t, Create(t.Context(), config, &other))
+	if err := Create(t.Context(), config, &other); err == nil || !strings.Contains(err.Error(), "symbolic link") {
+		t.Errorf("error %v, expected one about the link", err)
+	}
+	_, err := os.Readlink(config.getPath(databaseFileName))
+	requireSuccess(t, err)
 	openStore(t, volume)
-	openStore(t, config)
 }
 
 func TestDanglingCommitLogLinkIsNotAnEmptyLog(t *testing.T) {

@@ -26,7 +26,7 @@ func restoreBackup(t *testing.T, source *Backup) (*Database, []*Store) {
 func TestDatabaseOfAnEarlierFormatIsARollback(t *testing.T) {
 	for keptName, sourceName := range map[string]string{walletformat.KeptBoltFileName: databaseFileName, walletformat.KeptLogFileName: walletformat.LogFileName} {
 		config := copyFixture(t, "testdata/version"+keptName[len(keptName)-1:], "")
-		requireSuccess(t, writeKeyFile(&config, sampleBackup.Key, ""))
+		requireSuccess(t, writeKeyFile(&config, sampleBackup.Key))
 		store := openStore(t, config)
 		requireRollbackState(t, store, sourceName == walletformat.LogFileName)
 		storeOperation(t, store, KindSend, "a", buildVersion(2, 1))

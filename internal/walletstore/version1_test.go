@@ -78,7 +78,7 @@ func TestOpenRefusesTruncatedVersion1LogAndKeepsIt(t *testing.T) {
 func TestVersion1LogNeedsARestoreWhereverItEnds(t *testing.T) {
 	const firstBatchEnd = 70
 	source, log := copyFixture(t, "testdata/version1", ""), readFile(t, "testdata/version1/wallet.log")
-	requireSuccess(t, writeKeyFile(&source, sampleBackup.Key, ""))
+	requireSuccess(t, writeKeyFile(&source, sampleBackup.Key))
 	for size := firstBatchEnd; size <= len(log); size++ {
 		for _, paddingSize := range []int{0, len(log) + 100 - size} {
 			config := buildMemoryConfig(t, source, nil)
@@ -137,7 +137,7 @@ func interruptEachStep(t *testing.T, prepare func() Config, run func(Config) err
 func TestInterruptedMigrationIsRepeated(t *testing.T) {
 	interruptEachStep(t, func() Config {
 		config := copyFixture(t, "testdata/version1", "")
-		requireSuccess(t, writeKeyFile(&config, sampleBackup.Key, ""))
+		requireSuccess(t, writeKeyFile(&config, sampleBackup.Key))
 		return config
 	}, func(config Config) error {
 		_, _, err := readAll(t, config)
@@ -160,29 +160,22 @@ func TestInterruptedCreateLeavesTheWholeWalletOrNone(t *testing.T) {
 // The repeat of the command may read its fleet from that file.
 func TestInterruptedCreateLeavesAFleetFile(t *testing.T) {
 	text, original := readFile(t, "testdata/version2/wallet.backup"), []byte("the user's fleet")
-	for _, isLink := range []bool{false, true} {
-		target := filepath.Join(t.TempDir(), FleetFileName)
-		requireSuccess(t, os.WriteFile(target, original, 0o600))
-		interruptEachStep(t, func() Config {
-			config := buildConfig(t)
-			if isLink {
-				requireSuccess(t, os.Symlink(target, config.getPath(FleetFileName)))
-			} else {
-				requireSuccess(t, os.WriteFile(config.getPath(FleetFileName), original, 0o600))
-			}
-			return config
-		}, func(config Config) error { return restoreText(t, config, text) }, func(config Config) {
-			readFile(t, config.getPath(FleetFileName))
-			if err := restoreText(t, config, text); !errors.Is(err, ErrExists) {
-				requireSuccess(t, err)
-			}
-			preservedPaths, _ := filepath.Glob(config.getPath(FleetFileName + ".old-????????"))
-			isOriginal := func(path string) bool { return bytes.Equal(readFile(t, path), original) }
-			if !slices.ContainsFunc(preservedPaths, isOriginal) || !isOriginal(target) || isOriginal(config.getPath(FleetFileName)) {
-				t.Fatalf("link %t: the preserved files are %q, expected the user's fleet there and in the link's target, and the backup's in %s", isLink, preservedPaths, FleetFileName)
-			}
-		})
-	}
+	interruptEachStep(t, func() Config {
+		config := buildConfig(t)
+		requireSuccess(t, os.WriteFile(config.getPath(FleetFileName), original, 0o600))
+		return config
+	}, func(config Config) error { return restoreText(t, config, text) }, func(config Config) {
+		readFile(t, config.getPath(FleetFileName))
+		if err := restoreText(t, config, text); !errors.Is(err, ErrExists) {
+			requireSuccess(t, err)
+		}
+		preservedPaths, _ := filepath.Glob(config.getPath(FleetFileName + ".old-????????"))
+		isOriginal := func(path string) bool { return bytes.Equal(readFile(t, path), original) }
+		if !slices.ContainsFunc(preservedPaths, isOriginal) || isOriginal(config.getPath(FleetFileName)) {
+			t.Fatalf("the preserved files are %q, expected the user's fleet there, and the backup's in %s",
+				preservedPaths, FleetFileName)
+		}
+	})
 }
 
 func TestLinkedVersion1LogIsNotConverted(t *testing.T) {

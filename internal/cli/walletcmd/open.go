@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -134,11 +135,20 @@ func useOpened[Opened io.Closer](command *cobra.Command, open func(context.Conte
 	var opened Opened
 	assignNewFiles := trackNewFiles(directory)
 	passphrase, err := runWithPassphrase(command, func(passphrase string) (err error) {
-		opened, err = open(command.Context(), directory, wallet.Options{Passphrase: passphrase})
+		options := wallet.Options{Passphrase: passphrase, KeyCache: &wallet.KeyCache{}}
+		opened, err = open(command.Context(), directory, options)
+		isUnwritable := errors.Is(err, syscall.EROFS) || errors.Is(err, os.ErrPermission)
+		if isUnwritable && slices.Contains(readingCommands, command.Name()) {
+			options.IsReadOnly = true
+			opened, err = open(command.Context(), directory, options)
+		}
 		return err
 	})
 	if errors.Is(err, wallet.ErrNotExist) {
 		return fmt.Errorf("%w; pass --%s, or create one with 'lodestone wallet init'", err, directoryFlag)
+	} else if errors.Is(err, syscall.EROFS) {
+		return fmt.Errorf("%w; 'balance', 'history' and 'backup' work there; to change the wallet, "+
+			"copy the directory to a writable disk, and run 'confirm-move' on the copy", err)
 	} else if err != nil {
 		return err
 	}
@@ -150,6 +160,9 @@ func useOpened[Opened io.Closer](command *cobra.Command, open func(context.Conte
 	}
 	return cmp.Or(err, closeErr)
 }
+
+// readingCommands also work on a directory that they cannot write.
+var readingCommands = []string{"balance", "list", "history", "backup", "export-watch-only"}
 
 // reportingCommands store that they have reported their result. A failure after that would lead the user to a rerun, which is a new request.
 var reportingCommands = []string{"send", "resend", "mint", "receive", "cancel", "resume"}

@@ -26,7 +26,7 @@ func checkOutputPath(path string, content []byte) error {
 	} else if err != nil {
 		return err
 	}
-	if info.Mode().IsRegular() && (info.Size() == 0 || info.Size() == int64(len(content))) {
+	if info.Mode().IsRegular() && !vfs.OS.IsExternal(path) && (info.Size() == 0 || info.Size() == int64(len(content))) {
 		if existing, err := os.ReadFile(path); err != nil || len(existing) == 0 || bytes.Equal(existing, content) {
 			return err
 		}

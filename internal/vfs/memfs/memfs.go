@@ -272,6 +272,9 @@ func (m *FS) Lock(path string) (io.Closer, error) {
 // LockExisting implements [vfs.FS]. It only requires path to exist, since an FS has no second process.
 func (m *FS) LockExisting(path string) (io.Closer, error) { return m.Open(path) }
 
+// IsExternal implements vfs.FS, which has neither symbolic links nor mounts.
+func (*FS) IsExternal(string) bool { return false }
+
 // GetSpace reports a file system of Capacity bytes. Writes beyond it do not fail.
 func (m *FS) GetSpace(directory string) (vfs.Space, error) {
 	m.mutex.Lock()
