@@ -23,6 +23,9 @@ var errorCodes = []struct {
 	{wallet.ErrPassphraseRequired, "wrong_passphrase"},
 	{wallet.ErrWrongPassphrase, "wrong_passphrase"},
 	{wallet.ErrInvalidRequest, "invalid_request"},
+	{wallet.ErrInvalidEncryptionKey, "invalid_request"},
+	{wallet.ErrNotFound, "not_found"},
+	{wallet.ErrNotOwned, "not_owned"},
 	{wallet.ErrMalformed, "malformed_input"},
 	{fleet.ErrInvalid, "malformed_input"},
 	{wallet.ErrTooLarge, "too_large"},
@@ -39,13 +42,14 @@ var errorCodes = []struct {
 	{wallet.ErrUnknownCoin, "unknown_coin"},
 	{wallet.ErrAlreadyReceived, "already_received"},
 	{wallet.ErrNoQuorum, "no_quorum"},
+	{wallet.ErrFractured, "fractured"},
 	{context.DeadlineExceeded, "timeout"},
 	{wallet.ErrBusy, "busy"},
 	{wallet.ErrRestoreUnfinished, "restore_unfinished"},
 }
 
 // GetErrorCode returns the stable name of an error of this package: one of the HTTP
-// API's codes, or "suspended", "no_wallet", "locked", "wrong_passphrase", "not_moved" or "malformed_input".
+// API's codes, or "suspended", "no_wallet", "locked", "wrong_passphrase", "not_moved", "fractured" or "malformed_input".
 func GetErrorCode(cause error) string {
 	for _, item := range errorCodes {
 		if errors.Is(cause, item.cause) {

@@ -1,108 +1,108 @@
-// Package mobile is package wallet for Android and iOS: gomobile binds all of it.
+// Package mobile is package wallet for Android and iOS: gomobile binds all of it. docs/mobile.md is the guide.
 //
-// Start with [CreateWallet], [OpenWallet] or [RestoreWallet]. An open wallet repairs its coins in
-// the background. Call [Wallet.Suspend] when the application leaves the foreground, and [Wallet.Resume]
-// when it returns. Calls may block, so keep them off the main thread. Branch on [GetErrorCode].
+// Start with [CreateWalletWithKey], [OpenWalletWithKey] or [RestoreWalletWithKey], or with their variants for
+// a passphrase. An open wallet repairs its coins in the background. Call [Wallet.Suspend] when the application leaves
+// the foreground, [Wallet.Resume] when it returns, and [Wallet.SyncWallet] from a background task.
+// Calls may block, so keep them off the main thread. Branch on [GetErrorCode].
 //
-// Android and iOS back up and restore an application's files. The wallet then has a [Gap], and finds its coins by
-// itself. While [Balance.Restored] is above 0, offer the user [Wallet.RotateRestoredCoins].
+// Exclude the wallet's directory from the platform's backups. If the platform restores it all the same, the
+// wallet has a [Gap]. While [Balance.Restored] is above 0, offer the user [Wallet.RotateRestoredCoins].
 package mobile
 
 import (
 	"context"
 	"sync"
 
-	"example.com/lodestone/fleet"
 	"example.com/lodestone/wallet"
 )
 
 // Wallet is a wallet directory, in use or suspended. It is safe for concurrent use.
 type Wallet struct {
 	directory string
-	options   wallet.Options
+	// keyCache opens the directory again, so the Wallet keeps neither a passphrase nor a keystore's key.
+	keyCache wallet.KeyCache
+	notifier changeNotifier
 
-	// mutex guards the fields below. While isSuspended, opened is closed.
-	mutex       sync.Mutex
-	opened      *wallet.Wallet
-	background  sync.WaitGroup
-	isSuspended bool
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// session is the latest one. It is open while isResumed or while it has a running SyncWallet.
+	session   *session
+	isResumed bool
 }
 
-// CreateWallet makes an empty wallet in directory for the fleet whose
-// fleet.toml has the text fleetFile. passphrase encrypts it unless it is empty.
-func CreateWallet(directory, fleetFile, passphrase string) (*Wallet, error) {
-	servers, err := fleet.Parse([]byte(fleetFile))
-	if err != nil {
-		return nil, err
-	}
-	options := wallet.Options{Passphrase: passphrase}
-	opened, err := wallet.Create(context.Background(), directory, servers, options)
-	if err != nil {
-		return nil, err
-	}
-	w := &Wallet{directory: directory, options: options}
-	w.startBackgroundWork(opened)
-	return w, nil
+// session lasts from one opening of the directory until it is closed.
+type session struct {
+	opened     *wallet.Wallet
+	background sync.WaitGroup
+	// syncCount is the number of running calls of SyncWallet. Wallet.mutex guards it and isClosed.
+	syncCount int
+	isClosed  bool
 }
 
-// OpenWallet opens the wallet in directory.
-func OpenWallet(directory, passphrase string) (*Wallet, error) {
-	w := &Wallet{directory: directory, options: wallet.Options{Passphrase: passphrase}, isSuspended: true}
-	if err := w.Resume(); err != nil {
-		return nil, err
-	}
-	return w, nil
-}
-
-// RestoreWallet creates a wallet in directory from backup, and finds its coins on the servers, which may take
-// minutes. fleetFile may be empty unless backup has only the seed. After the code "no_quorum", call it again.
-func RestoreWallet(directory, backup, fleetFile, passphrase string) (w *Wallet, err error) {
-	options := wallet.RestoreOptions{Passphrase: passphrase}
-	if fleetFile != "" {
-		if options.Fleet, err = fleet.Parse([]byte(fleetFile)); err != nil {
-			return nil, err
+// startSession runs the background work of opened. The caller holds mutex, or is the only user of w.
+func (w *Wallet) startSession(opened *wallet.Wallet) {
+	started, events := &session{opened: opened}, opened.Subscribe(context.Background())
+	// Every later change, and Suspend, returns a storage error too.
+	started.background.Go(func() { _ = opened.Run(context.Background()) })
+	started.background.Go(func() {
+		for event := range events {
+			if event.Kind == wallet.EventChange {
+				w.notifier.signalChange()
+			}
 		}
-	}
-	if _, err := wallet.Restore(context.Background(), directory, []byte(backup), options); err != nil {
-		return nil, err
-	}
-	return OpenWallet(directory, passphrase)
+	})
+	w.session = started
 }
 
-func (w *Wallet) startBackgroundWork(opened *wallet.Wallet) {
-	w.opened, w.isSuspended = opened, false
-	w.background.Go(func() { _ = opened.Run(context.Background()) }) // Every later change, and Suspend, returns a storage error too.
+// openSession does nothing if a session is open. The caller holds mutex.
+func (w *Wallet) openSession() error {
+	if !w.session.isClosed {
+		return nil
+	}
+	opened, err := wallet.Open(context.Background(), w.directory, wallet.Options{KeyCache: &w.keyCache})
+	if err != nil {
+		return err
+	}
+	w.startSession(opened)
+	w.notifier.signalChange() // Another process may have used the directory meanwhile.
+	return nil
+}
+
+// closeSession does nothing unless a session is open. The caller holds mutex.
+func (w *Wallet) closeSession() error {
+	if w.session.isClosed {
+		return nil
+	}
+	w.session.isClosed = true
+	err := w.session.opened.Close()
+	w.session.background.Wait()
+	w.notifier.signalChange() // The last commit follows the end of the subscription.
+	return err
 }
 
 func (w *Wallet) getOpened() *wallet.Wallet {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.opened
+	return w.session.opened
 }
 
-// Suspend closes the wallet's sockets and files, so it sends nothing, holds no lock and needs no other
-// cleanup. Running and later calls fail with the code "suspended"; their transfers stay stored. It is idempotent.
+// Suspend closes the wallet's sockets and files, so it sends nothing, holds no lock and needs no other cleanup.
+// Running and later calls fail with the code "suspended", and their transfers stay stored. It also ends a running
+// [Wallet.SyncWallet], but a later one works. It is idempotent.
 func (w *Wallet) Suspend() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isSuspended {
-		return nil
-	}
-	w.isSuspended = true
-	defer w.background.Wait()
-	return w.opened.Close()
+	w.isResumed = false
+	return w.closeSession()
 }
 
-// Resume undoes Suspend. The wallet at once finishes its transfers and repairs what was fractured meanwhile. It is idempotent.
+// Resume undoes Suspend, without a key derivation. The wallet at once finishes its transfers and repairs what was
+// fractured meanwhile. It is idempotent. After the code "wrong_passphrase", another process or the platform
+// has replaced the key file: open the wallet anew.
 func (w *Wallet) Resume() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.isSuspended {
-		return nil
-	}
-	opened, err := wallet.Open(context.Background(), w.directory, w.options)
-	if err == nil {
-		w.startBackgroundWork(opened)
-	}
+	err := w.openSession()
+	w.isResumed = err == nil
 	return err
 }
