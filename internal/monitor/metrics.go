@@ -126,6 +126,8 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	collect("repair_credits", "Coins in the repairs that this server relays.", float64(node.Gateway.ActiveCoins))
 	collect("repair_allowance", "Coins that relays may have in unanswered fixes for this server.",
 		float64(node.AllowedFixCoins))
+	collect("repair_rate_limit", "Repairs that this server may start in one second.", node.Gateway.Rate)
+	collect("repair_load_ratio", "Queueing over its limit. Above 1, repairs slow down.", node.Gateway.LoadRatio)
 	collect("subscribers", "Wallets subscribed to notices.", float64(node.Gateway.Subscribers))
 	collect("relay_links", "Linked separate relays of all operators.", float64(node.RelayLinks))
 	collect("ready_relays", "Separate relays to which this server refers wallets.", float64(report.countReadyRelays()))

@@ -117,8 +117,9 @@ type RepairStatus struct {
 	HeldCoins uint32
 	// IsBacklogged means that repairs wait for the sender's pacer or allowance.
 	IsBacklogged bool
-	// IsLagging asks idle peers to start the repairs of the sender's subscribers.
-	IsLagging bool
+	// LaggingGroups asks idle peers to start the repairs of that many of the last groups of the sender's subscribers.
+	// ClaimedGroups is the number of the receiver's groups for which the sender does so.
+	LaggingGroups, ClaimedGroups uint8
 }
 
 func (m *Collect) code(c *codec) {
@@ -222,7 +223,12 @@ func (m *RepairStatus) code(c *codec) {
 	codeVarint(c, &m.Targets)
 	codeVarint(c, &m.HeldCoins)
 	hasRoundTrips := m.RoundTrips != [coin.MaxServers]uint8{}
-	c.codeFlags(&m.IsBacklogged, &m.IsLagging, &hasRoundTrips)
+	hasGroups := m.LaggingGroups|m.ClaimedGroups != 0
+	c.codeFlags(&m.IsBacklogged, &hasGroups, &hasRoundTrips)
+	if hasGroups {
+		codeFixed(c, &m.LaggingGroups, 1)
+		codeFixed(c, &m.ClaimedGroups, 1)
+	}
 	if hasRoundTrips {
 		c.codeBytes(m.RoundTrips[:])
 	}

@@ -47,7 +47,7 @@ func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.
 	}
 	a.installedCount.Store(0)
 	for relay := range relays.Members() {
-		share := max(float64(links[relay].Repair.HeldCoins)/max(heldCount, total), 0.5/float64(relays.Len()))
+		share := max(float64(links[relay].Repair.HeldCoins)/max(heldCount, 1), 0.5/float64(relays.Len()))
 		shares[relay] = max(uint32(share*total), 1)
 	}
 	return shares, a.regulator.isActive(now)

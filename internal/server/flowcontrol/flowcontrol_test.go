@@ -42,7 +42,7 @@ func (q *pacedQueue) runFor(duration time.Duration) (utilization float64, maxDel
 		q.delays, maxDelay = append(q.delays, delay), max(maxDelay, delay)
 		measured := q.delays[max(len(q.delays)-1-int(q.roundTrip/tickInterval), 0)]
 		links := buildLinks(relay.LinkDelay{RoundTrip: q.roundTrip, Queueing: measured, PeerQueueing: measured, Repair: wire.RepairStatus{IsBacklogged: true}})
-		for q.pacer.Update(q.signal.Measure(&links, peers, WalletDelay{}, q.now), q.now); q.pacer.HasCredit(); q.length++ {
+		for q.pacer.Update(q.signal.Measure(&links, peers, WalletDelay{}, q.now), 1, q.now); q.pacer.HasCredit(); q.length++ {
 			q.pacer.Spend(1)
 		}
 		servedCount := min(q.length, q.capacity*tickInterval.Seconds())
@@ -70,7 +70,7 @@ func TestIdlePacerForgetsItsRate(t *testing.T) {
 			t.Fatalf("a capacity of %v did not change the rate", capacity)
 		}
 		for end := q.now + 10*time.Second; q.now < end; q.now += tickInterval {
-			q.pacer.Update(Load{}, q.now)
+			q.pacer.Update(Load{}, 1, q.now)
 		}
 		if delay := q.pacer.EstimateDelay(1000); delay != expected {
 			t.Errorf("after a capacity of %v and 10s without work, 1000 repairs take %v, expected %v", capacity, delay, expected)
@@ -165,18 +165,18 @@ func TestRatesOfTwoPacersConverge(t *testing.T) {
 	slow.regulator.factor, fast.regulator.factor = minFactor, 4
 	for now := tickInterval; now < 10*time.Second; now += tickInterval {
 		load := Load{Ratio: 0.5}
-		if slow.getRate()+fast.getRate() > capacity {
+		if slow.GetRate()+fast.GetRate() > capacity {
 			load.Ratio = 1.5
 		}
 		for _, pacer := range []*Pacer{slow, fast} {
 			for pacer.HasCredit() {
 				pacer.Spend(1)
 			}
-			pacer.Update(load, now)
+			pacer.Update(load, 1, now)
 		}
 	}
-	if slow.getRate() < 0.9*fast.getRate() {
-		t.Errorf("rates = %.0f and %.0f, expected them within 10%%", slow.getRate(), fast.getRate())
+	if slow.GetRate() < 0.9*fast.GetRate() {
+		t.Errorf("rates = %.0f and %.0f, expected them within 10%%", slow.GetRate(), fast.GetRate())
 	}
 }
 
@@ -199,13 +199,57 @@ func TestLoadedAndIdleServersMeasureTheSameRatio(t *testing.T) {
 	}
 }
 
+// measureSteadyLoad returns the Load of signal after a second with links.
+func measureSteadyLoad(signal *Signal, links *Links) (load Load) {
+	for now := tickInterval; now <= time.Second; now += tickInterval {
+		load = signal.Measure(links, peers, WalletDelay{}, now)
+	}
+	return load
+}
+
+func TestBulkQueueOfACatchUpDoesNotLimitTheAllowance(t *testing.T) {
+	var links Links
+	for peer := range peers.Members() {
+		links[peer].Queueing = time.Second
+	}
+	if load := measureSteadyLoad(&Signal{IsCatchingUp: true}, &links); load.OwnRatio != 0 {
+		t.Errorf("OwnRatio = %v, expected 0", load.OwnRatio)
+	}
+}
+
+func TestStallsOfAMachineAreNoQueue(t *testing.T) {
+	const period, stallTime = 150 * time.Millisecond, 120 * time.Millisecond
+	var signal Signal
+	for now := tickInterval; now < 5*time.Second; now += tickInterval {
+		links := buildLinks(relay.LinkDelay{Queueing: max(stallTime-now%period, 0)})
+		if load := signal.Measure(&links, peers, WalletDelay{}, now); load.Ratio > 0 || load.OwnRatio > 0 {
+			t.Fatalf("load = %+v at %v, expected ratios of 0", load, now)
+		}
+	}
+}
+
+func TestPacerKeepsItsRateWhileTheTargetHasNoRoom(t *testing.T) {
+	q := pacedQueue{pacer: NewPacer(), capacity: 10 * initialRate}
+	q.runFor(3 * time.Second)
+	for q.pacer.HasCredit() {
+		q.pacer.Spend(1)
+	}
+	expected := q.pacer.GetRate()
+	for end := q.now + 2*idleTimeout; q.now < end; q.now += tickInterval {
+		q.pacer.Update(Load{}, 0, q.now)
+	}
+	if rate := q.pacer.GetRate(); rate != expected || expected < 5*initialRate || q.pacer.HasCredit() {
+		t.Errorf("rate = %v and HasCredit = %t, expected %v and false", rate, q.pacer.HasCredit(), expected)
+	}
+}
+
 func TestQueueOfTheBulkClassHasOnlyTheLimitOfOneServer(t *testing.T) {
 	for queueing, isExcessive := range map[time.Duration]bool{maxOwnQueueing / 2: false, 2 * maxOwnQueueing: true} {
 		var links Links
 		for peer := range peers.Members() {
 			links[peer].Queueing = queueing
 		}
-		load := new(Signal).Measure(&links, peers, WalletDelay{}, time.Second)
+		load := measureSteadyLoad(new(Signal), &links)
 		if load.Queueing != 0 || load.Ratio > 1 != isExcessive || load.OwnRatio > 1 != isExcessive {
 			t.Errorf("load = %+v with a bulk queueing of %v, expected none for payments, and ratios above 1: %t",
 				load, queueing, isExcessive)

@@ -1,6 +1,7 @@
 package flowcontrol
 
 import (
+	"math"
 	"time"
 )
 
@@ -33,28 +34,37 @@ func NewPacer() *Pacer {
 }
 
 // Update adjusts the rate to load, and adds the credits of the time since the last call.
-// It reports whether repairs load the fleet.
-func (p *Pacer) Update(load Load, now time.Duration) bool {
+// It reports whether repairs load the fleet. demand, from 0 to 1, is the share of the rate for which the targets have
+// room. It scales only the credits, so that the whole rate returns as soon as they do.
+func (p *Pacer) Update(load Load, demand float64, now time.Duration) bool {
 	elapsed := now - p.updatedAt
 	p.updatedAt = now
 	// A repair loads the servers for about two cycles.
 	cycles := float64(elapsed) / float64(2*load.GetCycle()+queueBuildTime)
 	p.hasMetLimit = p.regulator.isActive(now) &&
 		(p.hasMetLimit || load.Ratio > slowStartRatio && p.regulator.factor > 1)
-	if load.Ratio < 1 && (p.hasMetLimit || p.regulator.factor < 1) {
-		// After its slow start the rate grows additively and shrinks multiplicatively,
+	switch factor := p.regulator.factor; {
+	case load.Ratio >= 1:
+	case factor < 1:
+		cycles /= factor
+	case demand < 1:
+		// Nothing has tested a higher rate.
+		cycles = 0
+	case p.hasMetLimit:
+		// After its slow start the rate grows with its square root and shrinks multiplicatively,
 		// so that the relays' rates converge.
-		cycles /= p.regulator.factor
+		cycles /= math.Sqrt(factor)
 	}
-	p.regulator.update(load.Ratio, cycles, p.credits <= 0, now)
-	rate := p.getRate()
+	p.regulator.update(load.Ratio, cycles, p.credits <= 0 || demand < 1, now)
+	rate := p.GetRate()
 	// A queue above its limit also slows the current credits, which damps the regulator.
-	p.credits = min(p.credits+rate*elapsed.Seconds()/max(load.Ratio, 1), rate*maxBurstTime.Seconds())
+	p.credits = min(p.credits+demand*rate*elapsed.Seconds()/max(load.Ratio, 1), rate*maxBurstTime.Seconds())
 	// Queueing that remains at the lowest rate is not caused by repairs.
 	return p.regulator.isActive(now) && p.regulator.factor > 2*minFactor
 }
 
-func (p *Pacer) getRate() float64 { return initialRate * p.regulator.factor }
+// GetRate returns the credits of one second.
+func (p *Pacer) GetRate() float64 { return initialRate * p.regulator.factor }
 
 // HasCredit reports whether further work may start.
 func (p *Pacer) HasCredit() bool { return p.credits > 0 }
@@ -65,9 +75,9 @@ func ComputeCost(repairCount, coinCount int) float64 {
 }
 
 // Spend takes cost credits.
-func (p *Pacer) Spend(cost float64) { p.credits = max(p.credits-cost, -p.getRate()) }
+func (p *Pacer) Spend(cost float64) { p.credits = max(p.credits-cost, -p.GetRate()) }
 
 // EstimateDelay returns how long the current rate takes for cost credits.
 func (p *Pacer) EstimateDelay(cost float64) time.Duration {
-	return time.Duration(cost / p.getRate() * float64(time.Second))
+	return time.Duration(cost / p.GetRate() * float64(time.Second))
 }

@@ -31,7 +31,7 @@ type Links = [coin.MaxServers]relay.LinkDelay
 
 // Load is one reading of a Signal.
 type Load struct {
-	// Ratio is the queueing that payments see over its limit, and OwnRatio that of this server's links alone.
+	// Ratio is the queueing that payments see over its limit, and OwnRatio the standing queue of this server's links.
 	Ratio, OwnRatio float64
 	// RoundTrip and Queueing are the medians of this server's links, in the payment class.
 	RoundTrip, Queueing time.Duration
@@ -51,8 +51,11 @@ func (l Load) GetWalletTimeout() time.Duration {
 type Signal struct {
 	// IsBacklogged is what this server tells its peers.
 	IsBacklogged bool
+	// IsCatchingUp means that a catch-up fills the bulk class of this server's links, whatever the rate of repairs.
+	IsCatchingUp bool
 
 	quietQueueing, measuredAt time.Duration
+	own                       standingQueue
 }
 
 // Measure returns the current Load. Every server reports the median queueing of its links, and a payment waits for the fastest
@@ -69,11 +72,16 @@ func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, no
 	}
 	load := Load{WalletDelay: wallets.slow, RoundTrip: findQuartile(2, roundTrips[:peerCount]), Queueing: findQuartile(2, linkQueueings[:peerCount])}
 	limit := baseQueueing + quietFactor*s.quietQueueing + load.RoundTrip/roundTripShare
-	load.OwnRatio = float64(load.Queueing) / float64(maxOwnQueueing+load.RoundTrip/roundTripShare)
+	paymentQueueing := findQuartile(2, paymentQueueings[:peerCount])
+	if s.IsCatchingUp {
+		load.Queueing = paymentQueueing
+	}
+	standing := s.own.addSample(load.Queueing, now)
+	load.OwnRatio = float64(standing) / float64(maxOwnQueueing+load.RoundTrip/roundTripShare)
 	// Payments wait neither behind the bulk class nor behind the fixes of other wallets,
 	// so those queues have only the limit of a single server.
-	ownQueueing := max(load.Queueing, wallets.queueing)
-	load.Queueing = findQuartile(2, paymentQueueings[:peerCount])
+	ownQueueing := max(standing, wallets.queueing)
+	load.Queueing = paymentQueueing
 	// This server counts too. Otherwise each of seven loaded servers would see only six, and they alone would not slow down.
 	fleetQueueing := findQuartile(3, append(serverQueueings[:peerCount], load.Queueing))
 	load.Ratio = max(float64(fleetQueueing)/float64(limit), float64(ownQueueing)/float64(limit+maxOwnQueueing))

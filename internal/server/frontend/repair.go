@@ -50,7 +50,9 @@ func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	separate := f.config.Relays.Summarize(b.now)
 	f.config.Gateway.SetRelays(&separate.Ready, b.now)
 	report := f.config.Gateway.Tick(&b.repairs, f.getGatewayView(b.view), &links, f.flow.isPulling, b.now)
-	announcement := relaytable.Announcement{Queueing: report.Load.Queueing, Overload: f.flow.overload}
+	announcement := relaytable.Announcement{
+		Queueing: report.Load.Queueing, Overload: f.flow.overload, ClaimedGroups: report.ClaimedGroups,
+	}
 	for peer := range peers.Members() {
 		announcement.ServerHeldCoins[peer] = links[peer].Repair.HeldCoins
 	}
@@ -58,7 +60,7 @@ func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	status := wire.RepairStatus{
 		Process: b.view.Processes[f.config.Self], Epoch: b.view.Epoch, Issuers: peers, ServingDelay: servingDelay,
 		Targets: report.Targets, IsBacklogged: report.IsBacklogged || separate.IsBacklogged,
-		IsLagging: report.IsLagging || separate.IsLagging,
+		LaggingGroups: max(report.LaggingGroups, separate.LaggingGroups),
 	}
 	for peer := range peers.Members() {
 		status.RoundTrips[peer] = uint8(min(links[peer].RoundTrip/wire.RoundTripUnit, math.MaxUint8))
@@ -71,6 +73,7 @@ func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	var allowedCoins int64
 	for peer := range f.others.Members() {
 		status.Allowance, status.HeldCoins = allowances[peer], report.HeldCoins[peer]
+		status.ClaimedGroups = report.ClaimedGroups[peer]
 		f.config.Relay.Announce(peer, report.Load.Queueing, status)
 		allowedCoins += int64(status.Allowance)
 	}

@@ -50,7 +50,7 @@ func (g *Gateway) holdFix(bundle *relay.RepairBundle, now time.Duration) {
 	}
 	if isFirst && bundle.Endpoint.Stream == 0 {
 		delay := time.Duration(uint16(now.Milliseconds())-bundle.Header.SentAt) * time.Millisecond
-		g.fixDelay.AddSample(delay, cmp.Or(r.roundTrip, delay), now)
+		g.fixDelay.AddSample(delay, cmp.Or(r.roundTrip, delay)+g.load.Queueing, now)
 	}
 	g.repeatCount = max(g.repeatCount-1, 0)
 	r.frame, r.fixID, r.heardAt = bytes.Clone(frame), fixID, now
@@ -83,12 +83,14 @@ func (g *Gateway) forwardFixes(server coin.ServerIndex, linkQueueing, now time.D
 		t.referredAt = now
 		g.referStandingRepairs(t, now)
 	}
-	room := 0
+	// After a late Tick, more may leave at once.
+	room, interval := 0, max(relay.FlushInterval, min(now-t.forwardedAt, g.load.GetCycle()))
+	t.forwardedAt = now
 	if allowance := int(t.status.Allowance); t.isReady {
 		// The allowance leaves over half a cycle, so that the target's payments wait behind no burst.
 		spread := int64(max(g.load.GetCycle()/2, min(t.replyDelay.GetSmoothed(), 4*g.load.GetCycle())))
 		//safeguard:replace relay-fixes-stay-within-allowance allowance-t.coinCounts[stateForwarded] => allowance
-		room = min(allowance-t.coinCounts[stateForwarded], 1+int(int64(allowance)*int64(relay.FlushInterval)/spread))
+		room = min(allowance-t.coinCounts[stateForwarded], 1+int(int64(allowance)*int64(interval)/spread))
 	}
 	var fixes []wire.RelayedFrame
 	for r := t.held.peek(); r != nil; r = t.held.peek() {

@@ -55,8 +55,10 @@ type Report struct {
 	// Targets holds the servers for which it relays, and HeldCoins counts the coins of its unanswered fixes for each.
 	Targets   quorum.Set
 	HeldCoins [coin.MaxServers]uint32
-	// IsBacklogged and IsLagging are those of wire.RepairStatus.
-	IsBacklogged, IsLagging bool
+	// IsBacklogged and LaggingGroups are those of wire.RepairStatus, and ClaimedGroups holds that for each peer.
+	IsBacklogged  bool
+	LaggingGroups uint8
+	ClaimedGroups [coin.MaxServers]uint8
 }
 
 // Counts describes a Gateway.
@@ -71,6 +73,8 @@ type Counts struct {
 	NoticesIssued, NoticesAnswered, NoticesLapsed, NoticesPushed, TicketsPushed, DeferredResults uint64
 	// A repair is voided if its tickets can no longer be accepted, and abandoned if its wallet is silent.
 	RepeatedTickets, RepeatedRequests, Recollections, VoidedRepairs, AbandonedRepairs uint64
+	// Rate is the pacer's, in repairs a second, and LoadRatio the queueing over its limit.
+	Rate, LoadRatio float64
 }
 
 // Gateway holds the subscriptions and the repairs that pass through one relay. It is safe for concurrent use.
@@ -84,12 +88,12 @@ type Gateway struct {
 	mutex  sync.Mutex
 	random *rand.Rand
 	view   *View
-	// load, reach and isPaced are those of the latest Tick. isPaced means that repairs have lately waited for pacer.
-	load    flowcontrol.Load
-	reach   reach
-	isPaced bool
-	signal  flowcontrol.Signal
-	pacer   *flowcontrol.Pacer
+	// The next four are those of the latest Tick. isPaced means that repairs have lately waited for pacer.
+	load               flowcontrol.Load
+	reach              reach
+	isPaced, isPulling bool
+	signal             flowcontrol.Signal
+	pacer              *flowcontrol.Pacer
 	// fixDelay runs from the tickets to the wallet's fix.
 	fixDelay flowcontrol.WalletDelay
 
@@ -102,11 +106,8 @@ type Gateway struct {
 	disruptedAt time.Duration
 	// restartedAt holds when each server was last seen to have a new process.
 	restartedAt [coin.MaxServers]time.Duration
-	// assisted holds the lagging peers whose subscribers this relay has taken over.
-	// It could have helped a further one since assistedAt.
-	assisted   quorum.Set
-	assistedAt time.Duration
-	relays     relayTracker
+	assistance  assistance
+	relays      relayTracker
 	// unjournaled holds the subscriptions for the next TakeRecords.
 	unjournaled []*subscription
 
@@ -149,14 +150,18 @@ func New(config Config) *Gateway {
 func (g *Gateway) Tick(out *Output, view *View, links *flowcontrol.Links, isPulling bool, now time.Duration) Report {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.signal.IsCatchingUp = !view.Serving.Has(g.self)
 	g.load = g.signal.Measure(links, view.Serving.Without(g.self), g.fixDelay, now)
-	// The rate follows the target's at this share of the hold. A full hold would admit repairs in bursts.
+	// Beyond this share of the hold, the rate falls to the target's. A full hold would admit repairs in bursts.
 	const steadyFill = 2.0 / 3
-	g.load.Ratio = max(g.load.Ratio, g.reach.fill/steadyFill)
-	g.isPaced = g.pacer.Update(g.load, now)
+	demand := min((1-g.reach.fill)/(1-steadyFill), 1)
+	g.isPaced, g.isPulling = g.pacer.Update(g.load, demand, now), isPulling
 	g.signal.IsBacklogged = g.isPaced || isPulling
 	g.advance(out, view, links, now)
-	report := Report{Load: g.load, Targets: g.reach.own, IsBacklogged: g.signal.IsBacklogged, IsLagging: g.isLagging()}
+	report := Report{
+		Load: g.load, Targets: g.reach.own, IsBacklogged: g.signal.IsBacklogged,
+		LaggingGroups: g.countLaggingGroups(), ClaimedGroups: g.assistance.ownClaims,
+	}
 	for server := range g.size.All().Members() {
 		report.HeldCoins[server] = uint32(g.targets[server].countHeldCoins())
 	}
@@ -168,7 +173,7 @@ func (g *Gateway) advance(out *Output, view *View, links *flowcontrol.Links, now
 	g.applyView(view, now)
 	g.updateReach(links, now)
 	g.sweepSubscriptions(now)
-	g.assistLaggingPeers(now)
+	g.assistLaggingPeers(links, now)
 	g.collector.findSlowIssuers(links, g.view.Serving, now)
 	for server := range g.size.All().Members() {
 		g.targets[server].measureRate(g.view.Serving.Has(server), now)
@@ -177,6 +182,7 @@ func (g *Gateway) advance(out *Output, view *View, links *flowcontrol.Links, now
 	g.repeatTickets(out, now)
 	g.repeatNotices(out, maxTicketPushCount-1, now)
 	g.admitRepairs(out, now)
+	g.measureDrainRate(now)
 	g.repeatNotices(out, flow.MaxSendCount, now)
 	g.endLateCollections(out, links, now)
 	g.sendCollections(out, now)
@@ -194,12 +200,13 @@ func (g *Gateway) admitRepairs(out *Output, now time.Duration) {
 			t.queue.chargeRequest(r, len(g.senders))
 			g.pacer.Spend(r.cost)
 			g.collect(r, r.asksAll, now)
-		case s != nil:
+		case s == nil:
+			targets = targets.Without(server)
+		case g.postponeClaimed(s, server):
+		default:
 			cost := g.startStanding(out, s, server, now)
 			t.queue.chargeStanding(cost)
 			g.pacer.Spend(cost)
-		default:
-			targets = targets.Without(server)
 		}
 	}
 }
@@ -210,9 +217,10 @@ func (g *Gateway) GetCounts() Counts {
 	defer g.mutex.Unlock()
 	counts := g.counts
 	counts.Subscribers = len(g.subscriptions.all)
+	counts.Rate, counts.LoadRatio = g.pacer.GetRate(), g.load.Ratio
 	for index := range g.targets {
 		t := &g.targets[index]
-		counts.WaitingWallets += t.queue.countStanding(priorityCount - 1)
+		counts.WaitingWallets += t.queue.standing.countUpTo(priorityUncertain)
 		counts.ActiveCoins += t.countActiveCoins()
 		counts.HeldCoins += t.countHeldCoins()
 	}

@@ -27,7 +27,7 @@ func (g *Gateway) queueSubscription(s *subscription, highest priority) {
 	for target := range (s.pending &^ s.queued & g.findActiveTargets(s)).Members() {
 		if s.findNotice(target) == nil {
 			s.queued = s.queued.With(target)
-			g.targets[target].queue.standing[s.getPriority(highest)].Push(standingEntry{s, s.queueGeneration})
+			g.targets[target].queue.standing.push(s.getPriority(highest), standingEntry{s, s.queueGeneration})
 		}
 	}
 }
@@ -55,7 +55,7 @@ func (g *Gateway) getOpenTargets() quorum.Set {
 // popStanding takes the next standing repair on target, which is that of s, from the queue.
 // It returns nil if s no longer needs it.
 func (g *Gateway) popStanding(s *subscription, target coin.ServerIndex, now time.Duration) *repair {
-	g.targets[target].queue.findStandingLevel().Pop()
+	g.targets[target].queue.standing.pop()
 	s.queued = s.queued.Without(target)
 	if !(s.pending & g.findActiveTargets(s)).Has(target) || s.findNotice(target) != nil {
 		return nil
@@ -77,8 +77,8 @@ func (g *Gateway) startStanding(out *Output, s *subscription, target coin.Server
 	if r == nil {
 		return 0
 	}
-	// After a wipe the recent coins are a small part, and most wallets of a lagging peer have repaired already.
-	isPushable := s.pushable.Has(target) && t.recovery.Horizon > 0 && (g.isInCharge(s) || s.pushed.Has(target))
+	// After a wipe the recent coins are a small part.
+	isPushable := s.pushable.Has(target) && t.recovery.Horizon > 0
 	s.pushable = s.pushable.Without(target)
 	if isPushable && t.isReady && s.path.IsProven {
 		g.setCoins(r, s.selectCoins(t.recovery.Horizon))
@@ -119,7 +119,7 @@ func (g *Gateway) addRepairNotices(notice *wire.Notice, s *subscription, now tim
 		if r := s.findNotice(target); r != nil && r.state == stateNotified && open.Has(target) {
 			notice.Repairs = append(notice.Repairs, g.describeRepair(r))
 		} else {
-			waitingCount := queue.countStanding(s.getPriority(priorityNormal))
+			waitingCount := queue.standing.countUpTo(s.getPriority(priorityNormal))
 			notice.QueueDelay = max(notice.QueueDelay, g.pacer.EstimateDelay(float64(waitingCount)))
 		}
 	}
@@ -216,7 +216,7 @@ func (g *Gateway) attachTickets(notice *wire.Notice, r *repair, now time.Duratio
 // noteAnswer follows the wallet's first answer to the notice of r.
 func (g *Gateway) noteAnswer(r *repair, now time.Duration) {
 	s := r.subscription
-	s.pending, s.path.IsProven = s.pending.Without(r.target), true
+	s.pending, s.claimed, s.path.IsProven = s.pending.Without(r.target), s.claimed.Without(r.target), true
 	//safeguard:drop answered-notice-raises-repair-stamp
 	g.coverRepairs(s, quorum.Set(0).With(r.target), now)
 	g.counts.NoticesAnswered++

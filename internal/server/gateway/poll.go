@@ -151,6 +151,8 @@ func (g *Gateway) renewTargets(s *subscription, poll *wire.Poll, recoveries []wi
 		}
 	}
 	s.pushable, s.unconfirmed = s.pushable&s.pending, s.pending|busy
+	g.extendClaim(s, s.pending)
+	s.claimed &= s.pending &^ busy
 	if busy != 0 {
 		g.coverRepairs(s, busy, now)
 	}
@@ -234,9 +236,9 @@ func (g *Gateway) findActiveTargets(s *subscription) quorum.Set {
 	if s.isReleased {
 		return 0
 	}
-	if g.isInCharge(s) || g.assisted.Has(s.partner) && !s.isRestored {
+	if g.isInCharge(s) {
 		return g.size.All()
 	}
 	//safeguard:replace backup-finishes-its-pushed-repair s.pushed => 0
-	return s.pushed
+	return s.pushed | s.claimed
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"container/heap"
+	"math/bits"
 
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/wire"
@@ -14,13 +15,14 @@ const (
 	// priorityLarge is for wallets whose repairs take longest, and so must start first.
 	// Only a change of view gives it, or wallets that keep asking could starve the others.
 	priorityLarge priority = iota
+	// priorityNormal is that of group 0. Each further group has the next one.
 	priorityNormal
 	// priorityRepeated is for wallets that ask again, so that one with many key coins does not delay the others.
-	priorityRepeated
+	priorityRepeated = iota + priority(groupCount) - 1
 	// priorityCostly is for wallets that ask again before they have sent a fix,
 	// or for more than maxUsualTargetCount targets.
 	priorityCostly
-	// priorityUncertain is for the subscriptions of an earlier process and those of a lagging peer,
+	// priorityUncertain is for the subscriptions of an earlier process and those that a backup has claimed,
 	// many of which need no repair.
 	priorityUncertain
 	priorityCount
@@ -37,10 +39,10 @@ func (s *subscription) getPriority(highest priority) priority {
 		return priorityCostly
 	case highest == priorityNormal && s.notifiedAt != 0 && s.polledAt-s.notifiedAt < wire.PollInterval:
 		return priorityRepeated
-	case s.isLarge:
-		return highest
+	case s.isLarge && highest == priorityLarge:
+		return priorityLarge
 	default:
-		return max(highest, priorityNormal)
+		return priorityNormal + priority(s.getGroup())
 	}
 }
 
@@ -52,6 +54,42 @@ type standingEntry struct {
 
 // IsObsolete implements fifo.Element.
 func (e standingEntry) IsObsolete() bool { return e.generation != e.subscription.queueGeneration }
+
+// standingQueue holds the standing repairs of one target by priority.
+type standingQueue struct {
+	levels [priorityCount]fifo.CompactingQueue[standingEntry]
+	// used has a bit for each level that may have an entry.
+	used uint64
+}
+
+func (q *standingQueue) push(level priority, added standingEntry) {
+	q.levels[level].Push(added)
+	q.used |= 1 << level
+}
+
+// findNextPriority returns the priority of the next standing repair, or priorityCount if there is none.
+func (q *standingQueue) findNextPriority() priority {
+	for ; q.used != 0; q.used &= q.used - 1 {
+		next := priority(bits.TrailingZeros64(q.used))
+		for level := &q.levels[next]; level.Len() > 0; level.Pop() {
+			if !level.At(0).IsObsolete() {
+				return next
+			}
+		}
+	}
+	return priorityCount
+}
+
+// pop removes the next standing repair, which must exist.
+func (q *standingQueue) pop() standingEntry { return q.levels[q.findNextPriority()].Pop() }
+
+// countUpTo returns about how many standing repairs wait at lowest or a higher priority.
+func (q *standingQueue) countUpTo(lowest priority) (count int) {
+	for used := q.used & (2<<lowest - 1); used != 0; used &= used - 1 {
+		count += q.levels[bits.TrailingZeros64(used)].Len()
+	}
+	return count
+}
 
 // requestHeap orders requested repairs by their finish tags.
 type requestHeap []*repair
@@ -106,7 +144,7 @@ func (s sender) getClass() class {
 // repairQueue holds the repairs of one target that have no tickets yet. Its classes get equal shares of the credits.
 type repairQueue struct {
 	requested [classStanding]requestClass
-	standing  [priorityCount]fifo.CompactingQueue[standingEntry]
+	standing  standingQueue
 	// leads holds the credits that each class has had beyond its share.
 	leads [classCount]float64
 }
@@ -125,18 +163,6 @@ func (q *repairQueue) removeRequest(r *repair) {
 	c.cost -= r.cost
 }
 
-// findStandingLevel returns the level of the next standing repair, or nil.
-func (q *repairQueue) findStandingLevel() *fifo.CompactingQueue[standingEntry] {
-	for index := range q.standing {
-		for level := &q.standing[index]; level.Len() > 0; level.Pop() {
-			if !level.At(0).IsObsolete() {
-				return level
-			}
-		}
-	}
-	return nil
-}
-
 // peek returns the requested repair or the subscription whose turn it is, among the allowed kinds, or neither.
 func (q *repairQueue) peek(allowsRequested, allowsStanding bool) (r *repair, s *subscription) {
 	for index := range classStanding {
@@ -145,9 +171,9 @@ func (q *repairQueue) peek(allowsRequested, allowsStanding bool) (r *repair, s *
 			r = requests[0]
 		}
 	}
-	level := q.findStandingLevel()
-	if allowsStanding && level != nil && (r == nil || q.leads[classStanding] < q.leads[r.sender.getClass()]) {
-		return nil, level.At(0).subscription
+	next := q.standing.findNextPriority()
+	if allowsStanding && next != priorityCount && (r == nil || q.leads[classStanding] < q.leads[r.sender.getClass()]) {
+		return nil, q.standing.levels[next].At(0).subscription
 	}
 	return r, nil
 }
@@ -170,14 +196,6 @@ func (q *repairQueue) chargeRequest(r *repair, senderCount int) {
 
 func (q *repairQueue) chargeStanding(cost float64) { q.charge(classStanding, cost) }
 
-// countStanding returns about how many standing repairs wait at lowest or a higher priority.
-func (q *repairQueue) countStanding(lowest priority) (count int) {
-	for level := range lowest + 1 {
-		count += q.standing[level].Len()
-	}
-	return count
-}
-
 // estimateCostAhead returns about how many credits are spent before r leaves.
 func (q *repairQueue) estimateCostAhead(r *repair, senderCount int) float64 {
 	if r.state != stateQueued {
@@ -186,5 +204,5 @@ func (q *repairQueue) estimateCostAhead(r *repair, senderCount int) float64 {
 	own := &q.requested[r.sender.getClass()]
 	ownCost := min(own.cost, max(r.finishTag-own.virtualTime, 0)*float64(senderCount))
 	otherCost := q.requested[classKeyed].cost + q.requested[classKeyless].cost - own.cost
-	return ownCost + min(ownCost, otherCost) + min(ownCost, float64(q.countStanding(priorityCount-1)))
+	return ownCost + min(ownCost, otherCost) + min(ownCost, float64(q.standing.countUpTo(priorityUncertain)))
 }

@@ -154,7 +154,7 @@ func (r *testRelay) sendIssueReply(issuer coin.ServerIndex, reply *wire.IssueRep
 func (r *testRelay) runFor(duration time.Duration) {
 	for range duration / tickInterval {
 		r.now += tickInterval
-		r.pacer.Update(flowcontrol.Load{}, r.now)
+		r.pacer.Update(flowcontrol.Load{}, 1, r.now)
 		if r.targets[testTarget].coinCounts[stateQueued] == 0 {
 			r.extraCredits = 0
 		}

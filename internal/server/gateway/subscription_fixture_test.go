@@ -39,8 +39,9 @@ type testServer struct {
 	now     time.Duration
 	view    View
 	wallets []*testSubscriber
-	lagging quorum.Set
-	answers []func()
+	// laggingGroups and claimedGroups hold what each peer announces.
+	laggingGroups, claimedGroups [coin.MaxServers]uint8
+	answers                      []func()
 }
 
 func newTestServer(t *testing.T) *testServer {
@@ -135,7 +136,8 @@ func (s *testServer) runFor(duration time.Duration) {
 		var links flowcontrol.Links
 		for server := range fleetSize.All().Members() {
 			links[server].Repair = wire.RepairStatus{
-				Process: s.view.Processes[server], Issuers: fleetSize.All(), IsLagging: s.lagging.Has(server),
+				Process: s.view.Processes[server], Issuers: fleetSize.All(),
+				LaggingGroups: s.laggingGroups[server], ClaimedGroups: s.claimedGroups[server],
 			}
 		}
 		var out Output

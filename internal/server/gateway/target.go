@@ -37,8 +37,6 @@ type reach struct {
 	own quorum.Set
 	// open holds the targets for which more repairs may start now, here or through another relay.
 	open quorum.Set
-	// lagging holds the peers at which wallets wait long for a notice.
-	lagging quorum.Set
 	// fill is the lowest share of maxDrainTime that the fixes of any target with repairs take, or 0.
 	fill float64
 }
@@ -66,7 +64,8 @@ type target struct {
 	coinCounts               [stateCount]int
 	// replyDelay runs from forwarding a fix to its reply.
 	replyDelay flow.Estimator
-	answeredAt time.Duration
+	// forwardedAt is when fixes could last leave.
+	forwardedAt, answeredAt time.Duration
 	// recoveringAt is the latest time at which the target did not serve.
 	recoveringAt time.Duration
 	// rate is the number of coins a second that the target answers while fixes wait.
@@ -86,9 +85,6 @@ func (g *Gateway) updateReach(links *flowcontrol.Links, now time.Duration) {
 	g.reach = reach{}
 	isFirst := true
 	for relay := range g.view.Serving.Without(g.self).Members() {
-		if links[relay].Repair.IsLagging {
-			g.reach.lagging = g.reach.lagging.With(relay)
-		}
 		for server := range (links[relay].Repair.Targets & g.size.All()).Members() {
 			g.reach.relays[server] = g.reach.relays[server].With(relay)
 		}

@@ -105,6 +105,7 @@ func (g *Gateway) sweepSubscription(s *subscription, recovered quorum.Set, now t
 	}
 	s.viewVersion = g.view.Version
 	s.pending, s.pushable, s.unconfirmed = s.pending|atRisk, s.pushable|atRisk, s.unconfirmed|atRisk
+	g.extendClaim(s, atRisk)
 	if s.queued&atRisk != 0 {
 		s.leaveQueues()
 	}

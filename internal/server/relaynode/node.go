@@ -175,7 +175,8 @@ func (n *Node) Tick() {
 	n.sentStatus = status
 	for server := range n.size.All().Members() {
 		n.links[server].Announce(report.Load.Queueing, wire.RepairStatus{
-			HeldCoins: report.HeldCoins[server], IsBacklogged: report.IsBacklogged, IsLagging: report.IsLagging,
+			HeldCoins: report.HeldCoins[server], IsBacklogged: report.IsBacklogged,
+			LaggingGroups: report.LaggingGroups,
 		}, wire.OverloadStatus{})
 		// An unchanged status shares the write of the ping.
 		if hasChanged || n.links[server].IsPingDue(now) {

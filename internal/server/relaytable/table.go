@@ -113,8 +113,9 @@ type Summary struct {
 	HeldCoins [coin.MaxServers]uint64
 	// Ready holds the IDs of each operator's relays that serve wallets, and 0 for the other slots.
 	Ready [coin.MaxServers][wire.MaxRelaysPerServer]uint32
-	// IsBacklogged and IsLagging are true if they are for any relay of this server.
-	IsBacklogged, IsLagging bool
+	// IsBacklogged is true if it is for any relay of this server, and LaggingGroups is the highest of theirs.
+	IsBacklogged  bool
+	LaggingGroups uint8
 
 	// live holds the live links, and heldCoins the count of each.
 	live      []*Link
@@ -137,7 +138,7 @@ func (t *Table) Summarize(now time.Duration) (summary Summary) {
 		}
 		if link.Operator == t.self {
 			summary.IsBacklogged = summary.IsBacklogged || repair.IsBacklogged
-			summary.IsLagging = summary.IsLagging || repair.IsLagging
+			summary.LaggingGroups = max(summary.LaggingGroups, repair.LaggingGroups)
 		}
 	}
 	return summary
@@ -151,6 +152,8 @@ type Announcement struct {
 	Status                      wire.RepairStatus
 	Allowances, ServerHeldCoins [coin.MaxServers]uint32
 	Overload                    wire.OverloadStatus
+	// ClaimedGroups holds that field of Status for each operator.
+	ClaimedGroups [coin.MaxServers]uint8
 	// View is only for this server's relays. Its Clock is current.
 	View *wire.RelayView
 }
@@ -169,7 +172,7 @@ func (t *Table) Tick(summary *Summary, announcement *Announcement, now time.Dura
 		serverAllowances[operator] = shares[end-start]
 		for index, link := range summary.live[start:end] {
 			status := announcement.Status
-			status.Allowance = shares[index]
+			status.Allowance, status.ClaimedGroups = shares[index], announcement.ClaimedGroups[operator]
 			link.frames.Announce(announcement.Queueing, status, announcement.Overload)
 			if operator == t.self {
 				link.sendView(announcement.View, now)

@@ -47,7 +47,7 @@ func (f *testTable) addRelay(operator coin.ServerIndex, id byte, heldCount uint3
 		f.t.Fatal(err)
 	}
 	r.ReadMessages([][]byte{wire.EncodePeerMessage(&wire.RelayStatus{ID: uint32(id), IsReady: true})}, f.now)
-	r.HandlePing(&wire.Ping{Repair: wire.RepairStatus{HeldCoins: heldCount, IsLagging: true}})
+	r.HandlePing(&wire.Ping{Repair: wire.RepairStatus{HeldCoins: heldCount, LaggingGroups: 3}})
 	return r
 }
 
@@ -120,11 +120,11 @@ func TestKeyHasOneSlotAndOperatorABoundedNumber(t *testing.T) {
 func TestOnlyOwnLiveRelaysGetWalletsAndSpeakForTheServer(t *testing.T) {
 	f, wallet := newTestTable(t), netip.MustParseAddr("::ffff:192.0.2.9")
 	f.addRelay(1, 1, 0)
-	if f.ChooseRelay(wallet, 0, f.now) != nil || f.Summarize(f.now).IsLagging {
+	if f.ChooseRelay(wallet, 0, f.now) != nil || f.Summarize(f.now).LaggingGroups != 0 {
 		t.Error("another operator's relay was chosen, or speaks for this server")
 	}
 	own := f.addRelay(0, 2, 0)
-	if f.ChooseRelay(wallet, 0, f.now) != own.Link || !f.Summarize(f.now).IsLagging {
+	if f.ChooseRelay(wallet, 0, f.now) != own.Link || f.Summarize(f.now).LaggingGroups != 3 {
 		t.Error("the own relay was not chosen, or does not speak for this server")
 	}
 	if f.ChooseRelay(netip.MustParseAddr("2001:db8::9"), 0, f.now) != nil {

@@ -11,4 +11,8 @@
 // -log-progress prints each second's backlog, requests and uses of the cores.
 //
 //	go test ./internal/verify/settle -run GeneratedOverloads -first-seed 1 -overload-seeds 10 -v
+//
+// The storms restore one such server beside a machine that stalls.
+//
+//	go test ./internal/verify/settle -run Storm -storm-wallets 40000 -storm-slowdown 6 -v -log-progress
 package settle

@@ -93,6 +93,11 @@ type backlog struct{ paymentCount, repairCount int }
 func newOverloadRun(t *testing.T, o overload) *overloadRun {
 	paymentCount := int(o.getPaymentRate() * o.loadTime.Seconds())
 	w := newWorld(t, o.Workload, scale{overloadWalletCount, paymentCount/overloadWalletCount + 2}, &o.capacity)
+	return attachOverload(w, o)
+}
+
+// attachOverload returns the run of o in w.
+func attachOverload(w *world, o overload) *overloadRun {
 	r := &overloadRun{world: w, overload: o, unspentIDs: w.random.Perm(w.tradedCoinCount)}
 	total := 0.0
 	for rank := range w.wallets {

@@ -28,6 +28,24 @@ type wallet struct {
 	receiveCount int
 	// natExpiries holds when the NAT stops admitting each server's datagrams.
 	natExpiries [fleetSize]time.Duration
+	// pollsAtOnce removes the random delay of the first poll.
+	pollsAtOnce bool
+	// machine is nil if the wallet needs no time.
+	machine *walletMachine
+}
+
+// walletMachine is a core that many wallets share.
+type walletMachine struct{ envelopeCost, busyUntil time.Duration }
+
+// receiveEnvelope passes envelope to the open wallet o, once its machine has handled the earlier ones.
+func (o *wallet) receiveEnvelope(envelope wire.Envelope) {
+	m, receiver := o.machine, o.client
+	if m == nil {
+		receiver.HandleEnvelope(envelope)
+		return
+	}
+	m.busyUntil = max(m.busyUntil, o.Now()) + m.envelopeCost
+	o.AfterFunc(m.busyUntil-o.Now(), func() { receiver.HandleEnvelope(envelope) })
 }
 
 // wake loads an account, and opens a sleeper until the workload's awake_s has passed.
@@ -72,7 +90,7 @@ func (o *wallet) buildConfig() client.Config {
 	return client.Config{
 		Fleet: &client.Fleet{Size: fleetSize, ChannelKeys: keys}, Seed: o.seed, Host: o, ID: o.id,
 		Random: o.world.secrets, Observer: tracer{o},
-		DisablePollSpread: o.isSleeper,
+		DisablePollSpread: o.isSleeper || o.pollsAtOnce,
 	}
 }
 

@@ -83,6 +83,14 @@ func (t *timer) Stop() bool {
 }
 
 func newWorld(t *testing.T, load *workload.Workload, size scale, limits *capacity) *world {
+	w := newIdleWorld(t, load, size, limits)
+	w.startServers()
+	w.startWallets()
+	return w
+}
+
+// newIdleWorld returns a world whose processes have not started.
+func newIdleWorld(t *testing.T, load *workload.Workload, size scale, limits *capacity) *world {
 	secrets := rand.NewChaCha8(load.DeriveSecret("settle", 0))
 	w := &world{
 		t: t, workload: load, capacity: limits, secrets: secrets, random: rand.New(secrets),
@@ -116,10 +124,18 @@ func newWorld(t *testing.T, load *workload.Workload, size scale, limits *capacit
 	if load.HasContestedMerchant() && limits == nil {
 		w.merchant = newMerchant(w)
 	}
+	return w
+}
+
+func (w *world) startServers() {
 	for _, m := range w.machines {
 		m.runNode()
 	}
 	w.runUntil(3 * time.Second)
+}
+
+// startWallets starts the hosts, and schedules the starts of the wallets.
+func (w *world) startWallets() {
 	for _, h := range w.hosts {
 		h.start()
 	}
@@ -129,7 +145,6 @@ func newWorld(t *testing.T, load *workload.Workload, size scale, limits *capacit
 			w.startTimer(w.drawDuration(warmUpTime-12*time.Second), owner.open)
 		}
 	}
-	return w
 }
 
 // drawClassDelays lets the classes of each link overtake each other by up to limit.
@@ -201,7 +216,7 @@ func (w *world) deliverEnvelope(m *machine, envelope wire.Envelope, isStream boo
 			h.process.group.HandleEnvelope(envelope)
 		}
 	} else if o := w.wallets[envelope.Client]; o.client != nil && (isStream || o.passesNAT(m.index)) {
-		o.client.HandleEnvelope(envelope)
+		o.receiveEnvelope(envelope)
 	}
 }
 
