@@ -162,6 +162,8 @@ func newCoordinatorCommand() *cobra.Command {
 	flags.plan.HostsUseTLS = true // A host refuses plain HTTP on an address other than loopback.
 	command.Flags().StringSliceVar(&flags.plan.HostAddresses, "host-addresses", nil,
 		"`host:port` of the HTTP API of each of the workload's hosts")
+	command.Flags().StringSliceVar(&flags.plan.RelayAddresses, "relay-addresses", nil,
+		"`host:port` of each of the workload's relays; relay i works for server i modulo 25")
 	command.Flags().IntVar(&flags.plan.ShardCount, "shards", 1, "number of wallet roles")
 	command.Flags().DurationVar(&flags.plan.RoleTimeout, "role-timeout", 2*time.Minute, "silence after which the run continues without a role; with 0, a failed role ends the run")
 	command.Flags().IntSliceVar(&flags.plan.PlainServers, "plain-servers", nil, "servers that run as plain-server and have no server role")

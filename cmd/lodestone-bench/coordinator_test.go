@@ -67,7 +67,7 @@ func coordinateRoles(t *testing.T, workloadText string, hostCount int, handleLin
 ) (r *report.Report, output string, exitErr error) {
 	directory := t.TempDir()
 	basePort, portErr := localfleet.ReservePorts()
-	hostAddresses, hostErr := reserveHostAddresses(hostCount)
+	hostAddresses, hostErr := reserveAddresses(hostCount)
 	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
 	workloadPath, reportPath := filepath.Join(directory, "workload.json"), filepath.Join(directory, "report.json")
 	workloadErr := os.WriteFile(workloadPath, []byte(workloadText), 0o600)

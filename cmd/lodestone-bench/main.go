@@ -30,7 +30,7 @@ func main() {
 func newRootCommand() *cobra.Command {
 	root := cli.NewGroupCommand("lodestone-bench", "Run workloads with faults on a Lodestone fleet, and check the record",
 		newRunCommand(), newGenerateCommand(), newCoordinatorCommand(), newServerCommand(), newWalletsCommand(),
-		newHostCommand(), newPlainServerCommand(), newChildCommand())
+		newHostCommand(), newRelayCommand(), newPlainServerCommand(), newChildCommand())
 	root.Example = "  lodestone-bench run --workload workloads/smoke.json --report reports/smoke.json"
 	root.SilenceErrors, root.SilenceUsage = true, true
 	return root

@@ -132,6 +132,18 @@ func TestRunWithHosts(t *testing.T) {
 	}
 }
 
+func TestRunWithRelays(t *testing.T) {
+	r, _ := runWorkload(t, func(w *workload.Workload) {
+		addRegions(w)
+		w.Relays, w.NATTimeout = 1, 30
+		w.Faults = append(w.Faults, workload.Fault{At: 2.5, Kind: workload.KillRelays, Fraction: 0.2, Duration: 1},
+			workload.Fault{At: 3, Kind: workload.PauseRelays, Fraction: 0.2})
+	})
+	if r.Relays.Polls == 0 || r.Relays.Faults != 10 {
+		t.Errorf("the relays are %+v, expected polls and 10 faults", r.Relays)
+	}
+}
+
 func checkReport(t *testing.T, r *report.Report) {
 	// The wipe fractures every coin, and each fix takes at least 13 tickets.
 	if !r.Passed || r.FracturedCoins != r.Workload.Coins || r.HealedByFix == 0 || r.TicketsIssued < 13 ||

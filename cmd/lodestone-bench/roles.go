@@ -83,6 +83,18 @@ func newHostCommand() *cobra.Command {
 	return command
 }
 
+func newRelayCommand() *cobra.Command {
+	var options servers.Options
+	command := newRoleCommand("relay", "Run one separate relay of server --index modulo 25, and apply its faults",
+		&options.Index, &options.Directory, &options.OutputDirectory,
+		func(command *cobra.Command, coordinator string) error {
+			return servers.RunRelayRole(command.Context(), coordinator, options)
+		})
+	command.Flags().StringVar(&options.ListenHost, "listen-host", "",
+		"IP `address` to bind, such as 0.0.0.0 (default: the one in --relay-addresses)")
+	return command
+}
+
 func registerRecordDirectory(command *cobra.Command, directory *string) {
 	command.Flags().StringVar(directory, "record", "", "`directory` for the record of requests, replies and saves; writing it slows the wallets")
 }

@@ -77,7 +77,11 @@ func (r *localRun) seedAndRun(command *cobra.Command) (err error) {
 	if r.plan.BasePort, err = localfleet.ReservePorts(); err != nil {
 		return err
 	}
-	if r.plan.HostAddresses, err = reserveHostAddresses(r.plan.Workload.Hosts); err != nil {
+	if r.plan.HostAddresses, err = reserveAddresses(r.plan.Workload.Hosts); err != nil {
+		return err
+	}
+	r.plan.RelayAddresses, err = reserveAddresses(r.plan.Workload.CountRelays())
+	if err != nil {
 		return err
 	}
 	if err := r.plan.Validate(); err != nil {
@@ -117,8 +121,8 @@ func (r *localRun) seedAndRun(command *cobra.Command) (err error) {
 	return r.runRoles(command)
 }
 
-// reserveHostAddresses returns count loopback addresses, which stay reserved while a host is down.
-func reserveHostAddresses(count int) (addresses []string, err error) {
+// reserveAddresses returns count loopback addresses, which stay reserved while their processes are down.
+func reserveAddresses(count int) (addresses []string, err error) {
 	for basePort := 0; len(addresses) < count && err == nil; {
 		offset := len(addresses) % workload.PortCount
 		if offset == 0 {
@@ -169,6 +173,9 @@ func (r *localRun) runRoles(command *cobra.Command) error {
 	}
 	for index := range fleet.ServerCount {
 		startRole(func() error { return servers.RunRole(ctx, address, r.getServerOptions(index)) })
+	}
+	for index := range r.plan.RelayAddresses {
+		startRole(func() error { return servers.RunRelayRole(ctx, address, r.getServerOptions(index)) })
 	}
 	for index := range r.plan.ShardCount {
 		startRole(func() error { return r.runShardProcess(ctx, command, address, index) })

@@ -9,9 +9,9 @@ import (
 	"example.com/lodestone/internal/transport"
 )
 
-// relayHandler passes the messages of a separate relay to the Node while its certificate is valid.
+// relayLinkHandler passes the messages of a separate relay to the Node while its certificate is valid.
 // It implements transport.RelayHandler.
-type relayHandler struct {
+type relayLinkHandler struct {
 	*server.RelayLink
 	process     *process
 	running     *runningNode
@@ -28,7 +28,7 @@ func (p *process) acceptRelay(
 	if err != nil {
 		return nil, err
 	}
-	handler := &relayHandler{process: p, running: p.running.Load(), certificate: certificate}
+	handler := &relayLinkHandler{process: p, running: p.running.Load(), certificate: certificate}
 	handler.verifiedIn = p.tracker.GetFleet()
 	if err := handler.verifiedIn.VerifyRelay(certificate, key, p.WallClock()); err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ func (p *process) acceptRelay(
 }
 
 // HandleMessages verifies the certificate again at its expiry, and after each change of the fleet.
-func (h *relayHandler) HandleMessages(messages [][]byte) error {
+func (h *relayLinkHandler) HandleMessages(messages [][]byte) error {
 	current, now := h.process.tracker.GetFleet(), h.process.WallClock()
 	//safeguard:false separate-relay-link-ends-with-certificate
 	if current != h.verifiedIn || !now.Before(h.certificate.Expiry) {

@@ -17,6 +17,7 @@ import (
 	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/relaynode"
 	"example.com/lodestone/internal/transport"
 	"example.com/lodestone/internal/wire"
@@ -43,8 +44,15 @@ type RelayOptions struct {
 	ListenIP netip.Addr
 	// Logger may be nil.
 	Logger *slog.Logger
-	// OnStart, if not nil, receives the Node before its first input.
-	OnStart func(*relaynode.Node)
+	// WrapHost and WrapHandler are as in Options.
+	WrapHost    func(relay.Network) relay.Network
+	WrapHandler func(*relaynode.Node) RelayHandler
+}
+
+// RelayHandler receives the input of a separate relay. A relaynode.Node implements it.
+type RelayHandler interface {
+	HandlePackets(packets []wire.Packet)
+	HandleServerMessages(from coin.ServerIndex, messages [][]byte)
 }
 
 // relayProcess is the state of one call of RunRelay. It is the Host of its Node.
@@ -108,17 +116,22 @@ func (p *relayProcess) run(ctx context.Context, certificate *fleet.RelayCertific
 	if err != nil {
 		return fmt.Errorf("status address: %w", err)
 	}
+	var host relay.Network = p
+	if p.WrapHost != nil {
+		host = p.WrapHost(host)
+	}
 	p.node = relaynode.New(relaynode.Config{
-		Operator: certificate.Server, Size: p.Fleet.Size(), Host: p, Redial: p.links.Redial,
+		Operator: certificate.Server, Size: p.Fleet.Size(), Host: host, Redial: p.links.Redial,
 	})
 	defer serveStatus(statusListeners, monitor.NewRelayHandler(p.buildReport)).Close()
-	if p.OnStart != nil {
-		p.OnStart(p.node)
+	var handler RelayHandler = p.node
+	if p.WrapHandler != nil {
+		handler = p.WrapHandler(p.node)
 	}
-	p.links.Start(p.node.HandleServerMessages)
+	p.links.Start(handler.HandleServerMessages)
 	p.wallets.Start(func(packets []wire.Packet) {
 		p.activeAt.Store(int64(readBootClock()))
-		p.node.HandlePackets(packets)
+		handler.HandlePackets(packets)
 	})
 	p.Logger.Info("listening", "version", getVersion(), "address", certificate.Address,
 		"status_address", certificate.StatusAddress, "certificate_expiry", certificate.Expiry.UTC())

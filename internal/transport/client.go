@@ -24,6 +24,8 @@ const (
 
 // ClientOptions configures a Client. The zero value suits one wallet.
 type ClientOptions struct {
+	// RelayNumbers, which may be nil, identifies separate relays in a Source.
+	RelayNumbers map[netip.AddrPort]uint8
 	// SocketCount is the number of UDP sockets, 1 if zero. Each has a sending and
 	// a receiving goroutine and its own TCP connections. A wallet always uses the
 	// socket that its wire.Envelope.Client selects.
@@ -96,6 +98,8 @@ type Source struct {
 	// It is 0 for a datagram from an unknown address.
 	Server   coin.ServerIndex
 	IsStream bool
+	// Relay is the value of the sender's address in ClientOptions.RelayNumbers, or 0.
+	Relay uint8
 }
 
 // NewClientWithSources is [NewClient] for a handler that also takes the Source of each envelope.
@@ -197,6 +201,8 @@ func (c *Client) handleDatagrams(socket *clientSocket, packets []wire.Packet) {
 		var source Source
 		if server := serversByAddress[packet.Endpoint.Address]; server != nil {
 			source.Server = server.index
+		} else {
+			source.Relay = c.options.RelayNumbers[packet.Endpoint.Address]
 		}
 		c.handlePacket(source, packet.Data)
 	}

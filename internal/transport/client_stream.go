@@ -189,7 +189,7 @@ func (s *clientStream) useConnection(connection net.Conn, replyTimeout time.Dura
 					c.resolver.recordReply()
 					s.server.path.recordStreamReply()
 					s.server.version.recordPacket(message)
-					c.handlePacket(Source{s.server.index, true}, message)
+					c.handlePacket(Source{Server: s.server.index, IsStream: true}, message)
 				}
 			}
 		})

@@ -190,7 +190,8 @@ func (c *coordinator) dropRole(role Role, reason string) {
 	*c.members[role] = member{hasFailed: true}
 	c.failures = append(c.failures, RoleFailure{Role: role.String(), Phase: c.phases[c.phaseIndex].Name, Reason: reason})
 	c.logger.Printf("continuing without %s: %s", role, reason)
-	if len(c.listRoles(func(other Role, _ *member) bool { return other.Kind == role.Kind })) == 0 {
+	remaining := c.listRoles(func(other Role, _ *member) bool { return other.Kind == role.Kind })
+	if len(remaining) == 0 && role.Kind != KindRelay {
 		c.fail(fmt.Errorf("no %s role is left; the last was %s: %s", role.Kind, role, reason))
 	}
 }

@@ -26,6 +26,7 @@
 // left. With --role-timeout 0, and in run, any failed role aborts it.
 //
 //   - A host: The run is aborted.
+//   - A relay: Its wallets return to the servers, and the verdict is at best INCOMPLETE.
 //   - A wallet shard: Its coins are neither checked nor measured, and the verdict is at best INCOMPLETE. Shard 0 takes
 //     the probes with it. It can be started again only during seed.
 //   - A server role: Start the same command on the replacement, at the same address; it takes over even if the old

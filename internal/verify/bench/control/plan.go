@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -31,8 +32,10 @@ type Plan struct {
 	// HostAddresses has the host:port of each of the workload's hosts. They use TLS if HostsUseTLS.
 	HostAddresses []string
 	HostsUseTLS   bool
-	ShardCount    int
-	RepeatCount   int
+	// RelayAddresses has the host:port of each separate relay, for wallets over UDP and for its status over TCP.
+	RelayAddresses []string
+	ShardCount     int
+	RepeatCount    int
 
 	DisablePollSpread bool
 	// IsRestoreWarm leaves a restored data directory in the page cache.
@@ -57,6 +60,15 @@ type Plan struct {
 // GetFleet returns the fleet of p.
 func (p *Plan) GetFleet() (*fleet.Fleet, error) {
 	return p.Workload.DeriveFleet(p.ServerHosts, p.BasePort)
+}
+
+// ResolveRelayAddress returns the IP address and port of the separate relay at index.
+func (p *Plan) ResolveRelayAddress(index int) (netip.AddrPort, error) {
+	address, err := net.ResolveUDPAddr("udp", p.RelayAddresses[index])
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), address.AddrPort().Port()), nil
 }
 
 // GetProfileWindow returns the times between which CPU profiles are taken.
@@ -94,6 +106,9 @@ func (p *Plan) GetRoles() []Role {
 	for index := range p.Workload.Hosts {
 		roles = append(roles, Role{KindHost, index})
 	}
+	for index := range p.Workload.CountRelays() {
+		roles = append(roles, Role{KindRelay, index})
+	}
 	return roles
 }
 
@@ -112,9 +127,13 @@ func (p *Plan) Validate() error {
 		return fmt.Errorf("%d host addresses, expected %d, one for each of the workload's hosts",
 			len(p.HostAddresses), p.Workload.Hosts)
 	}
-	for _, address := range p.HostAddresses {
+	if len(p.RelayAddresses) != p.Workload.CountRelays() {
+		return fmt.Errorf("%d relay addresses, expected %d, which is %d for each server",
+			len(p.RelayAddresses), p.Workload.CountRelays(), p.Workload.Relays)
+	}
+	for _, address := range slices.Concat(p.HostAddresses, p.RelayAddresses) {
 		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("host address: %w", err)
+			return fmt.Errorf("host or relay address: %w", err)
 		}
 	}
 	if p.RoleTimeout != 0 && p.RoleTimeout < 2*pingInterval {
@@ -139,9 +158,10 @@ const (
 	KindServer  Kind = "server"
 	KindWallets Kind = "wallets"
 	KindHost    Kind = "host"
+	KindRelay   Kind = "relay"
 )
 
-// Role names one supervised server, one wallet shard or one host.
+// Role names one supervised server, one wallet shard, one host or one separate relay.
 type Role struct {
 	Kind  Kind
 	Index int

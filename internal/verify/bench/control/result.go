@@ -24,6 +24,14 @@ type Result struct {
 	Server     *ServerResult
 	Shard      *ShardResult
 	Host       *HostResult
+	Relay      *RelayResult
+}
+
+// RelayResult is the part of a Result that only a separate relay has. It covers the timed load.
+type RelayResult struct {
+	Polls, ForwardedFixes uint64
+	// FaultCount counts the kills and pauses.
+	FaultCount int
 }
 
 // HostResult is the part of a Result that only a host has.

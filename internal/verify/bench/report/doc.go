@@ -95,6 +95,8 @@
 //   - wallet_transport, hardware, shards, warm_restore, workload: How and where it ran.
 //   - hosts: Each host's CPU time, peak memory, kills, and the time that each of its processes took to answer. A host's
 //     traffic is sealed, so repair_requests, requests, and the figures on notices, polls and fixes are null or 0.
+//   - relays: The separate relays' CPU time, which is part of server_cpu_seconds, their largest peak memory, the polls
+//     and fixes that they counted, and their kills and pauses.
 //   - series, servers: Per second: transfers, fractured coins, and the latency and last save of the payments that
 //     arrived in it. Each server's restarts and its own counters.
 package report

@@ -106,6 +106,7 @@ type Report struct {
 	Restores []Restore `json:"restores,omitempty"`
 	Servers  []Server  `json:"servers"`
 	Hosts    []Host    `json:"hosts,omitempty"`
+	Relays   *Relays   `json:"relays,omitempty"`
 	// HostErrors counts the failed responses to uncontested payments, by route and code.
 	HostErrors map[string]int64 `json:"host_errors,omitempty"`
 	Series     []Second         `json:"series"`
@@ -176,6 +177,8 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 			merged.starts[result.Role.Index] = result.Server.Starts
 		case result.Host != nil:
 			r.addHost(result)
+		case result.Relay != nil:
+			r.addRelay(result)
 		default:
 			r.RefutedInstalls += result.Shard.Fractures.ApplyInstalls(installs.findInstall)
 			removeUnseenHealings(result.Shard)

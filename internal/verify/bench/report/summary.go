@@ -71,6 +71,10 @@ func (r *Report) Summarize() string {
 			host.CPUSeconds, 1000*host.CPUSeconds*float64(len(r.Hosts))/float64(max(r.Payments, 1)),
 			host.PeakRSSBytes/1e6, host.StartSeconds)
 	}
+	if relays := r.Relays; relays != nil {
+		addLine("relays", "%d polls, %d fixes, %d kills and pauses; CPU %.0f s of the servers', memory %d MB",
+			relays.Polls, relays.ForwardedFixes, relays.Faults, relays.CPUSeconds, relays.PeakRSSBytes/1e6)
+	}
 	addLine("traffic", "%s idle packets an hour per wallet; NAT dropped %d; %d suspensions, %d wakes by faults",
 		formatFigure(r.IdlePacketRate, 0), r.NATDrops, r.Suspensions, r.FaultWakes)
 	addLine("latency", "quiet p50 %s ms, p99 %s ms; storm p99 %s ms; restored server's share %s (%s during the heal)",

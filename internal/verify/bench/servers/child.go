@@ -33,8 +33,8 @@ type childConfig struct {
 	Index                                       int
 	DataDirectory, RuntimeDirectory, ListenHost string
 	Conditions                                  conditions
-	// RelayPort, if not 0, makes the child a separate relay of server Index.
-	RelayPort int
+	// IsRelay makes the child the separate relay at Index.
+	IsRelay bool
 }
 
 // conditions is the effect of the active faults on a running server.
@@ -59,6 +59,8 @@ type childStatus struct {
 	HostTraffic hostTraffic
 	// Installs holds those since the previous childStatus.
 	Installs []syncedInstalls
+	// Relay lacks the FaultCount.
+	Relay control.RelayResult
 }
 
 // RunChild runs the server that a supervisor describes on input, and writes its
@@ -81,8 +83,8 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 		defer cancel()
 		followConditions(decoder, &current, logger)
 	}()
-	if config.RelayPort != 0 {
-		return runRelayChild(ctx, &config, description, output, logger)
+	if config.IsRelay {
+		return runRelayChild(ctx, &config, description, current.Load, output, logger)
 	}
 	w, self := &config.Plan.Workload, coin.ServerIndex(config.Index)
 	link := newHostLink(ctx, w, self)
@@ -107,8 +109,8 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 				status := handler.(*server.Node).GetStatus()
 				isServing := status.Phase == server.PhaseServing
 				return childStatus{
-					isServing, control.GetUsage(), status.Counters, *loadedAt.Load(), link.getTraffic(),
-					installs.takeSynced(),
+					IsServing: isServing, Usage: control.GetUsage(), Counters: status.Counters,
+					LoadedAt: *loadedAt.Load(), HostTraffic: link.getTraffic(), Installs: installs.takeSynced(),
 				}
 			})
 			return link.wrapHandler(faultyHandler{handler, current.Load})

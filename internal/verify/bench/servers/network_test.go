@@ -72,6 +72,22 @@ func TestPeerMessagesTakeTheRoundTripOfTheirRegions(t *testing.T) {
 	})
 }
 
+func (l *arrivalLog) HandleServerMessages(_ coin.ServerIndex, messages [][]byte) {
+	l.addArrivals(len(messages))
+}
+
+func TestRelayHearsServersAfterTheirDelayAndNotAcrossAPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, log := &workload.Workload{Network: workload.Network{RoundTrip: 4}, Regions: twoRegions}, &arrivalLog{}
+		partition := &conditions{IsPartitioned: true, UnreachablePeers: 1 << 1}
+		handler := newFaultyRelayHandler(t.Context(), log, func() *conditions { return partition }, w, 19)
+		log.expectDelays(t, func() { handler.HandleServerMessages(0, make([][]byte, 2)) }, 7, 7)
+		log.expectDelays(t, func() { handler.HandleServerMessages(20, make([][]byte, 1)) }, 152)
+		log.expectDelays(t, func() { handler.HandleServerMessages(1, make([][]byte, 1)) })
+		log.expectDelays(t, func() { handler.HandlePackets(buildPackets(1, 0)) })
+	})
+}
+
 func TestHostLinkAppliesTheRegionAndTheNAT(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &workload.Workload{Hosts: 1, Network: workload.Network{RoundTrip: 4}, Regions: twoRegions, NATTimeout: 30}

@@ -68,9 +68,6 @@ type supervisor struct {
 	// current is nil while the server is down. processes holds those of this repetition.
 	current   *process
 	processes []*process
-	// relays holds the separate relays, which had used relayBaseline of CPU time at the start of the load.
-	relays        []*process
-	relayBaseline time.Duration
 	// isActive marks the faults in effect, by index.
 	isActive    []bool
 	hasLostData bool
@@ -127,9 +124,6 @@ func (s *supervisor) RunPhase(ctx context.Context, phase control.Phase, start ti
 func (s *supervisor) Close() {
 	s.endSeeding()
 	s.killProcess()
-	for _, relay := range s.relays {
-		relay.kill()
-	}
 	_ = s.syncing.Wait()
 	_ = s.logFile.Close()
 	_ = os.RemoveAll(s.runtimeDirectory)
@@ -170,10 +164,7 @@ func (s *supervisor) serve(ctx context.Context) error {
 	if err := s.applyFaults(); err != nil {
 		return err
 	}
-	if err := s.waitUntilServing(ctx, s.current); err != nil {
-		return err
-	}
-	return s.startRelays(ctx)
+	return s.current.waitUntilServing(ctx, s.logFile)
 }
 
 // endSeeding frees the status port and the memory of the tags for the server.
@@ -185,7 +176,7 @@ func (s *supervisor) endSeeding() {
 	}
 }
 
-func (s *supervisor) waitUntilServing(ctx context.Context, p *process) error {
+func (p *process) waitUntilServing(ctx context.Context, logFile *os.File) error {
 	for deadline := time.Now().Add(servingTimeout); time.Now().Before(deadline); {
 		if status, _ := p.getStatus(); status.IsServing {
 			return nil
@@ -194,7 +185,7 @@ func (s *supervisor) waitUntilServing(ctx context.Context, p *process) error {
 			return err
 		}
 	}
-	return fmt.Errorf("the server does not serve after %v; see %s", servingTimeout, s.logFile.Name())
+	return fmt.Errorf("the process does not serve after %v; see %s", servingTimeout, logFile.Name())
 }
 
 // measureIdleTraffic counts the hosts' packets for Plan.GetPollSpread.
@@ -226,7 +217,6 @@ func (s *supervisor) runLoad(ctx context.Context, repetition int, start time.Tim
 		{0, func() error {
 			s.processes = []*process{s.current}
 			s.baseline, _ = s.current.getStatus()
-			s.relayBaseline = s.sumRelayTime()
 			return nil
 		}},
 		{s.plan.Workload.Duration.Duration(), func() error {
@@ -269,7 +259,7 @@ func (s *supervisor) sumStatus() (total childStatus) {
 		addCounters(&total.Counters, status.Counters, 1)
 		addCounters(&total.HostTraffic, status.HostTraffic, 1)
 	}
-	total.Usage.CPUTime += s.sumRelayTime() - s.relayBaseline - s.baseline.Usage.CPUTime
+	total.Usage.CPUTime -= s.baseline.Usage.CPUTime
 	addCounters(&total.Counters, s.baseline.Counters, -1)
 	addCounters(&total.HostTraffic, s.baseline.HostTraffic, -1)
 	return total

@@ -51,6 +51,7 @@ func (s *shard) runFaults(ctx context.Context, group *errgroup.Group, repetition
 		case fault.Kind == workload.WalletsOnline && isBegin:
 			s.wakeWallets(ctx, group, fault, selectWallets(fault.Fraction, true), start.Add(event.At))
 		case fault.Kind == workload.WalletsOnline, fault.Kind == workload.ClockSkew, fault.Kind == workload.SlowDisk:
+		case fault.IsRelayFault():
 		case isBegin:
 			s.beginServerFault(index, fault)
 		default:

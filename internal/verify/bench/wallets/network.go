@@ -41,6 +41,8 @@ type network struct {
 	natTimeout  time.Duration
 	sockets     *sockets
 	connections *connectionTable
+	// relayNumbers maps the address of each separate relay to its index plus 1.
+	relayNumbers map[netip.AddrPort]uint8
 	// The lines are empty without a delay. A wallet's ID selects its line.
 	requestLines []*delay.Line[request]
 	replyLines   []*delay.Line[reply]
@@ -62,12 +64,20 @@ func newNetwork(s *shard, servers *fleet.Fleet) (*network, error) {
 			n.replyLines = append(n.replyLines, delay.NewLine(s.ctx, n.deliver))
 		}
 	}
+	n.relayNumbers = map[netip.AddrPort]uint8{}
+	for index := range s.plan.RelayAddresses {
+		address, err := s.plan.ResolveRelayAddress(index)
+		if err != nil {
+			return n, err
+		}
+		n.relayNumbers[address] = uint8(index + 1)
+	}
 	capacity, err := getConnectionLimit()
 	if err == nil {
 		n.connections, err = newConnectionTable(servers.GetAddresses(), capacity, n.receive)
 	}
 	if err == nil {
-		n.sockets, err = openSockets(s, servers.GetAddresses(), n.receive)
+		n.sockets, err = openSockets(s, servers.GetAddresses(), n.relayNumbers, n.receive)
 	}
 	return n, err
 }
@@ -83,7 +93,8 @@ func (n *network) takeMaxLag() time.Duration {
 
 func (n *network) send(r request) {
 	if n.natTimeout > 0 && r.isDatagram() {
-		r.sender.nat.extend(r.server, n.shard.getTime()+n.natTimeout)
+		destination := transport.Source{Server: r.server, Relay: n.relayNumbers[r.relay]}
+		r.sender.nat.extend(destination, n.shard.getTime()+n.natTimeout)
 	}
 	link := &n.links[r.server]
 	for remaining := link.DrawCopyCount(link.RequestLoss); remaining > 0; remaining-- {
@@ -118,6 +129,9 @@ func (n *network) getCounts() control.Counts {
 }
 
 func (n *network) receive(r reply) {
+	if r.source.Relay != 0 {
+		r.source.Server = workload.GetRelayServer(int(r.source.Relay) - 1)
+	}
 	link := &n.links[r.source.Server]
 	for range link.DrawCopyCount(link.ReplyLoss) {
 		if len(n.replyLines) == 0 {
@@ -132,7 +146,7 @@ func (n *network) receive(r reply) {
 func (n *network) deliver(r reply) {
 	switch w := n.shard.findWallet(r.envelope.Client); {
 	case w == nil || w.isSilent.Load():
-	case n.natTimeout > 0 && !r.source.IsStream && !w.nat.isOpen(r.source.Server, n.shard.getTime()):
+	case n.natTimeout > 0 && !r.source.IsStream && !w.nat.isOpen(r.source, n.shard.getTime()):
 		n.natDropCount.Add(1)
 	default:
 		w.receive(r.envelope)

@@ -1,6 +1,7 @@
 package wallets
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,6 +59,31 @@ func TestRelayedReplyTakesTheDelayOfItsRelay(t *testing.T) {
 		n.receive(reply{transport.Source{Server: 3}, wire.Envelope{Server: 4}})
 		if at := <-arrivals; at != 15*time.Millisecond {
 			t.Errorf("the reply arrived after %v, expected 15ms", at)
+		}
+	})
+}
+
+func TestSeparateRelayHasItsServersDelayAndAMappingOfItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const server, number = 3, 1 + coin.MaxServers + 3
+		w, n := newIsolatedWallet()
+		address := netip.MustParseAddrPort("192.0.2.1:7400")
+		n.natTimeout, n.relayNumbers = 30*time.Second, map[netip.AddrPort]uint8{address: number}
+		n.links[server].RoundTrip = 30
+		n.replyLines = append(n.replyLines, delay.NewLine(t.Context(), n.deliver))
+		time.Sleep(time.Second)
+		w.SendToRelay(server, address, nil)
+		w.packetCount.Store(0)
+		for _, source := range []transport.Source{{Relay: number}, {Relay: 1 + server}, {Server: server}} {
+			n.receive(reply{source: source})
+		}
+		time.Sleep(14 * time.Millisecond)
+		earlyCount := w.packetCount.Load()
+		time.Sleep(2 * time.Millisecond)
+		count, dropCount := w.packetCount.Load(), n.natDropCount.Load()
+		if earlyCount != 0 || count != 1 || dropCount != 2 {
+			t.Errorf("%d replies arrived within 14 ms, %d within 16 ms, and %d were dropped; expected 0, 1 and 2",
+				earlyCount, count, dropCount)
 		}
 	})
 }

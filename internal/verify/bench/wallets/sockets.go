@@ -3,6 +3,7 @@ package wallets
 import (
 	"bytes"
 	"context"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +45,9 @@ func newSockets(capacity int) *sockets {
 }
 
 // openSockets returns sockets that call receive with each envelope, from several goroutines.
-func openSockets(s *shard, addresses []string, receive func(reply)) (opened *sockets, err error) {
+func openSockets(
+	s *shard, addresses []string, relayNumbers map[netip.AddrPort]uint8, receive func(reply),
+) (opened *sockets, err error) {
 	awakeCount := int(s.workload.EstimateAwakeShare() * float64(len(s.wallets)))
 	awakeCount = max(awakeCount, min(len(s.wallets), maxFinalWakeCount))
 	opened = newSockets(max(queuedEnvelopesPerWallet*awakeCount, taskQueueSize))
@@ -59,6 +62,7 @@ func openSockets(s *shard, addresses []string, receive func(reply)) (opened *soc
 		go opened.deliverEnvelopes(s.ctx, receive)
 	}
 	options = transport.ClientOptions{SocketCount: workerCount, IsBatched: true, KeepsPorts: true}
+	options.RelayNumbers = relayNumbers
 	handle = func(source transport.Source, envelope wire.Envelope) {
 		opened.queueEnvelope(s.findWallet(envelope.Client), reply{source, envelope})
 	}

@@ -32,8 +32,8 @@
 //   - sleep: suspended_fraction of the wallets are closed from the start, but never the top 1% of payees. A suspended
 //     party reopens for its payment and polls at once. It closes awake_s later, or after the payment if that is later.
 //   - nat_timeout_s: A datagram reaches a wallet only if that wallet sent one to its source within this time.
-//   - relays: The separate relay processes of each server, up to 8. They run on its machine, count toward its CPU
-//     time, and have no faults. They exclude network.rtt_ms, regions, nat_timeout_s and partitions.
+//   - relays: The separate relay processes of each server, up to 8. A relay is in its server's region, and on its
+//     side of a partition. Its links to all servers have the delay of peer links.
 //   - faults: Each has at_s and kind. Faults may overlap. Servers are numbered 0 to 24.
 //
 // # Fault kinds
@@ -52,6 +52,8 @@
 //     duration_s. With hosts, it kills that fraction of the hosts, rounded up.
 //   - wallets_online: Wakes fraction of the offline or suspended wallets, at once or at rate_per_s. Each stays awake
 //     for duration_s, or for good.
+//   - kill_relays, pause_relays: SIGKILL or SIGSTOP for fraction of all relays, rounded up, for duration_s or for good.
+//     The coins must settle from the start of such a fault.
 //
 // A server holds its writes in memory until their sync, up to 8 MiB a file, so that SIGKILL drops them. Creating,
 // renaming and removing files take effect at once; the simulator and the store's own tests cover the loss of those.

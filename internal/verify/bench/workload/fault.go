@@ -26,6 +26,8 @@ const (
 	ClockSkew       FaultKind = "clock_skew"
 	KillWallets     FaultKind = "kill_wallets"
 	WalletsOnline   FaultKind = "wallets_online"
+	KillRelays      FaultKind = "kill_relays"
+	PauseRelays     FaultKind = "pause_relays"
 )
 
 // Fault is one scheduled failure.
@@ -45,11 +47,14 @@ type Fault struct {
 }
 
 func (f Fault) validate() error {
-	kinds := []FaultKind{RestoreSnapshot, Kill, Reboot, Pause, Partition, Wipe, SlowDisk, ClockSkew, KillWallets, WalletsOnline}
+	kinds := []FaultKind{
+		RestoreSnapshot, Kill, Reboot, Pause, Partition, Wipe, SlowDisk, ClockSkew,
+		KillWallets, WalletsOnline, KillRelays, PauseRelays,
+	}
 	if !slices.Contains(kinds, f.Kind) {
 		return fmt.Errorf("kind is %q, expected one of %v", f.Kind, kinds)
 	}
-	isWalletFault := f.Kind == KillWallets || f.Kind == WalletsOnline
+	hasFraction := f.Kind == KillWallets || f.Kind == WalletsOnline || f.IsRelayFault()
 	problems := []error{
 		checkRange("at_s", f.At, 0, maxSeconds),
 		checkRange("duration_s", f.Duration, 0, maxSeconds),
@@ -63,13 +68,13 @@ func (f Fault) validate() error {
 		f.checkApplicable("read_mib_s", f.ReadRate != 0, f.Kind == RestoreSnapshot),
 		f.checkApplicable("down_s", f.StartDelay != 0, f.Kind == RestoreSnapshot),
 		f.checkApplicable("rate_per_s", f.WakeRate != 0, f.Kind == WalletsOnline),
-		f.checkApplicable("servers", len(f.Servers) > 0, !isWalletFault),
-		f.checkApplicable("fraction", f.Fraction != 0, isWalletFault),
+		f.checkApplicable("servers", len(f.Servers) > 0, !hasFraction),
+		f.checkApplicable("fraction", f.Fraction != 0, hasFraction),
 		f.checkApplicable("stale_changes", f.StaleChanges != 0, f.Kind == RestoreSnapshot),
 		f.checkApplicable("delay_ms", f.Delay != 0, f.Kind == SlowDisk),
 		f.checkApplicable("skew_s", f.Skew != 0, f.Kind == ClockSkew),
 	}
-	if !isWalletFault && len(f.Servers) == 0 {
+	if !hasFraction && len(f.Servers) == 0 {
 		problems = append(problems, fmt.Errorf("kind %s needs servers", f.Kind))
 	}
 	for _, server := range f.Servers {
@@ -105,7 +110,7 @@ func (f Fault) GetEndTime() Seconds { return f.At + f.Duration + f.StartDelay }
 
 // IsPermanent reports whether f lasts until the end of the final checks.
 func (f Fault) IsPermanent() bool {
-	return f.Duration == 0 && (f.Kind == ClockSkew || f.Kind == WalletsOnline || f.Kind == SlowDisk)
+	return f.Duration == 0 && (f.Kind == ClockSkew || f.Kind == WalletsOnline || f.Kind == SlowDisk || f.IsRelayFault())
 }
 
 // GetFirstFaultTime returns the time of the first fault, and whether there is one.

@@ -14,7 +14,7 @@ const (
 
 // getEnd returns the scheduled time from which the coins may settle after f, and false if f does not count.
 func (f Fault) getEnd() (time.Duration, bool) {
-	if f.Kind == WalletsOnline {
+	if f.Kind == WalletsOnline || f.IsRelayFault() {
 		return f.At.Duration(), true
 	}
 	return f.GetEndTime().Duration(), f.Kind != SlowDisk && f.Kind != ClockSkew

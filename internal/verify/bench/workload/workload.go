@@ -124,9 +124,9 @@ func (w *Workload) Validate() error {
 		checkRange("sleep.suspended_fraction", w.Sleep.SuspendedFraction, 0, 1),
 		checkRange("sleep.awake_s", w.Sleep.AwakeDuration, 0, maxSeconds),
 		checkRange("nat_timeout_s", w.NATTimeout, 0, maxSeconds),
+		checkRange("relays", w.Relays, 0, wire.MaxRelaysPerServer),
 		w.Regions.validate(),
 	}
-	problems = append(problems, w.validateRelays())
 	total := 0.0
 	for _, size := range w.GetPaymentSizes() {
 		total += w.CoinsPerPayment[size]
@@ -136,6 +136,9 @@ func (w *Workload) Validate() error {
 	}
 	problems = append(problems, checkRange("the sum of coins_per_payment", total, 0.98, 1.02))
 	for index, fault := range w.Faults {
+		if fault.IsRelayFault() && w.Relays == 0 {
+			problems = append(problems, fmt.Errorf("faults[%d] has kind %s, but relays is 0", index, fault.Kind))
+		}
 		if err := fault.validate(); err != nil {
 			problems = append(problems, fmt.Errorf("faults[%d]: %w", index, err))
 		}

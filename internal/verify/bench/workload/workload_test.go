@@ -50,7 +50,7 @@ func TestParseNamesTheProblem(t *testing.T) {
 		{`[4]`, `[]`, "needs servers"},
 		{`"3": 0.5`, `"3": 0.2`, "the sum of coins_per_payment is 0.7"},
 		{`"wallets": 300`, `"wallets": 1`, "wallets is 1"},
-		{`"seed": 1`, `"relays": 1, "nat_timeout_s": 30`, "relays is 1, expected 0 with"},
+		{`"seed": 1`, `"relays": 9`, "relays is 9"},
 		{`"seed": 1`, `"relays": -1`, "relays is -1"},
 		{`"seed": 1`, `"hosts": 301`, "hosts is 301"},
 		{`"skew_s": -60`, `"down_s": 1`, "kind clock_skew has no field down_s"},
