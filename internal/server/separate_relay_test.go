@@ -143,7 +143,9 @@ func TestStormThroughSeparateRelaysSparesTheServers(t *testing.T) {
 func TestStormSurvivesTheLossOfEveryRelayWhileItHoldsFixes(t *testing.T) {
 	t.Parallel()
 	f := newRelayedFleet(t)
+	records := f.hosts[repairTarget].node.TakeSubscriptionRecords(nil)
 	f.restoreTarget()
+	f.hosts[repairTarget].node.RestoreSubscriptions(records)
 	f.waitUntil("the relays hold fixes", 2*time.Second, func() bool {
 		return f.sumRelayCounts(func(s relaynode.Status) int { return s.Gateway.HeldCoins }) > 0
 	})
@@ -156,13 +158,13 @@ func TestStormSurvivesTheLossOfEveryRelayWhileItHoldsFixes(t *testing.T) {
 	}
 	f.runFor(wire.RelayTimeout)
 	for index, w := range f.wallets {
-		// A wallet whose backup was at the restored server has lost both subscriptions until its next keepalive.
+		// The restored server counts no relay as lost for wire.RelayLinkTime.
 		hasNumber := f.hosts[repairTarget].node.store.Get(coin.ID(2*index + 1)).HasNumber
 		if !hasNumber && !w.polledServers.Has(repairTarget) {
 			t.Fatalf("wallet %d, which has a backup, has not repaired its coin", index)
 		}
 	}
-	f.awaitHeal(wire.PollInterval + time.Second)
+	f.awaitHeal(wire.RelayLinkTime)
 	f.waitUntil("every wallet has its result", wire.PollInterval, func() bool {
 		return !slices.ContainsFunc(f.wallets, func(w *testWallet) bool { return !w.isConfirmed() })
 	})

@@ -105,7 +105,7 @@ type Notice struct {
 	Held    quorum.Set
 	// IsPartnerRelayLost means that the server has no link to a ready Poll.PartnerRelay.
 	IsPartnerRelayLost bool
-	// Referral, if not nil, replaces the subscription. The answer then has only Serving and Sequence.
+	// Referral, if not nil, replaces the subscription. The answer then has only Serving, Sequence and Recoveries.
 	Referral *Referral
 }
 

@@ -32,7 +32,7 @@ func (h *noticeHandler) StartRepairs(notice wire.RepairNotice, from coin.ServerI
 func (*noticeHandler) HandleAnswer(coin.ServerIndex, quorum.Set, quorum.Set, time.Duration) {}
 
 // ApplyRecoveries also leaves the relays that are lost, and ends the backoff of the targets that have returned.
-func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) (isComplete bool) {
+func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, _ bool, reply *wire.Reply) (isComplete bool) {
 	e, isComplete := &h.engine, true
 	returned, lost := h.rpc.Serving&^h.serving, h.serving&^h.rpc.Serving
 	h.serving = h.rpc.Serving

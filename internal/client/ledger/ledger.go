@@ -88,6 +88,7 @@ type Ledger struct {
 	// noticeEpoch is the low half of the epoch of the latest notice that gave an entry. It is not stored.
 	noticeEpoch uint32
 	// tentative holds higher numbers. Those from notices are not stored.
+	// A separate relay's number for a server has the key relayedOffset plus that server.
 	tentative map[coin.ServerIndex]tentativeRecovery
 	// newestStamps covers every coin that the wallet holds.
 	newestStamps  wire.Stamps

@@ -24,7 +24,7 @@ type tentativeRecovery struct {
 // Baseline is what the ledger knew of one server's recoveries when a request to that server was made.
 type Baseline struct {
 	handled uint32
-	// claimEpoch is the low half of the epoch in which that server alone has stated handled, or 0.
+	// claimEpoch is the low half of the epoch in which only that server or a relay has stated handled, or 0.
 	claimEpoch uint32
 }
 
@@ -36,6 +36,9 @@ func (l *Ledger) GetBaseline(server coin.ServerIndex) Baseline {
 	baseline := Baseline{handled: l.GetHandled(server)}
 	if tentative := l.tentative[server]; tentative.reporter == server {
 		baseline.claimEpoch = uint32(tentative.epoch)
+	}
+	if relayed := l.getRelayed(server); relayed.number > l.tentative[server].number {
+		baseline.claimEpoch = uint32(relayed.epoch)
 	}
 	return baseline
 }
@@ -49,6 +52,9 @@ func (l *Ledger) buildTentativeEntry(server coin.ServerIndex, number uint32, epo
 func (l *Ledger) applyIncarnations(entry *Entry) {
 	server := entry.Server % coin.MaxServers
 	l.handled[server] = entry.Incarnations
+	if l.getRelayed(server).number <= entry.Incarnations {
+		l.forgetRelayed(server)
+	}
 	if entry.Kind == EntryChecked && entry.Stamp > entry.Incarnations {
 		lazymap.Put(&l.tentative, server, tentativeRecovery{epoch: quorum.Epoch(entry.Reference), number: entry.Stamp, reporter: server, isStored: true})
 	} else if l.tentative[server].isStored {
@@ -58,14 +64,14 @@ func (l *Ledger) applyIncarnations(entry *Entry) {
 
 // GetHandled returns the highest incarnation number of server whose horizon has been applied, even on one server's word.
 func (l *Ledger) GetHandled(server coin.ServerIndex) uint32 {
-	return max(l.handled[server], l.tentative[server].number)
+	return max(l.handled[server], l.tentative[server].number, l.getRelayed(server).number)
 }
 
 // ListHandled returns GetHandled of every server.
 func (l *Ledger) ListHandled() [coin.MaxServers]uint32 {
 	handled := l.handled
-	for server := range l.tentative {
-		handled[server] = l.GetHandled(server)
+	for key := range l.tentative {
+		handled[key%relayedOffset] = l.GetHandled(key % relayedOffset)
 	}
 	return handled
 }
@@ -101,6 +107,9 @@ func (l *Ledger) AcceptRecovery(recovery wire.Recovery, reporter coin.ServerInde
 	switch {
 	case recovery.To > tentative.number:
 		tentative = tentativeRecovery{epoch: epoch, number: recovery.To, horizon: recovery.Horizon, reporter: reporter}
+		if l.isAppliedForRelay(recovery, epoch) {
+			entry.Kind, entry.Stamp = EntryChecked, 0
+		}
 	case recovery.Horizon < tentative.horizon:
 		tentative.horizon = recovery.Horizon
 	// A faulty server may state as its own the number that its replacement takes later, but cannot know that epoch.
@@ -123,6 +132,7 @@ func (l *Ledger) AcceptIncarnation(server coin.ServerIndex, baseline Baseline, r
 	//safeguard:false wallet-lowers-false-incarnation-number reply
 	case reply.Incarnations < baseline.handled && handled == baseline.handled:
 		lazymap.Delete(&l.tentative, server)
+		l.forgetRelayed(server)
 		return []Entry{{Kind: EntryRecovery, Server: server, Incarnations: min(reply.Incarnations, l.handled[server])}}
 	//safeguard:false only-wallet-with-nothing-to-lose-skips-recovery l.HasConfirmedCoin(server)
 	case reply.Incarnations <= handled || baseline != l.GetBaseline(server) || l.HasConfirmedCoin(server):

@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -58,5 +59,20 @@ func TestVoteUnderAClaimedNumberIsOutdatedByTheReplacementOfThatNumber(t *testin
 	entries, _ := l.AcceptRecovery(wire.Recovery{Server: server, From: 1, To: 2}, 0, newEpoch)
 	if l.Apply(&entries[0]); !wasCurrent || l.IsCurrent(server, ack) {
 		t.Errorf("IsCurrent is %t before the notice and %t after it, expected true and false", wasCurrent, l.IsCurrent(server, ack))
+	}
+}
+
+func TestServerRepeatsARelaysHorizonOnlyInAnotherEpoch(t *testing.T) {
+	const relayEpoch = 7
+	recovery := wire.Recovery{Server: 4, From: 1, To: 2, Horizon: 100}
+	for epoch, expected := range map[quorum.Epoch]EntryKind{relayEpoch: EntryChecked, relayEpoch + 1: EntryRecovery} {
+		l := New()
+		l.handled[4] = 1
+		entries, _ := l.AcceptRelayedRecovery(recovery, relayEpoch)
+		l.Apply(&entries[0])
+		entries, _ = l.AcceptRecovery(recovery, 0, epoch)
+		if entries[0].Kind != expected || entries[0].Incarnations != 1 {
+			t.Errorf("epoch %d gave the entry %+v, expected kind %v and incarnation 1", epoch, entries[0], expected)
+		}
 	}
 }

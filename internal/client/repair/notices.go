@@ -35,8 +35,8 @@ func (h *noticeHandler) GetWaitTime(target coin.ServerIndex) time.Duration {
 	return h.scheduler.rpc.Engine.Now() - h.scheduler.findOrAddTarget(target).awaitedAt
 }
 
-func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) bool {
-	return (*Manager)(h).applyRecoveries(reporter, reply)
+func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, isRelayed bool, reply *wire.Reply) bool {
+	return (*Manager)(h).applyRecoveries(reporter, isRelayed, reply)
 }
 
 func (h *noticeHandler) StartRepairs(notice wire.RepairNotice, from coin.ServerIndex, polledAt time.Duration) {

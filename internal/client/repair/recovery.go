@@ -12,7 +12,7 @@ import (
 
 // applyRecoveries marks the coins that the recoveries in the notice of reporter put at risk. It returns
 // false if one starts from another incarnation than the ledger's, so that the wallet must poll.
-func (m *Manager) applyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) (isComplete bool) {
+func (m *Manager) applyRecoveries(reporter coin.ServerIndex, isRelayed bool, reply *wire.Reply) (isComplete bool) {
 	e, isComplete := m.verifier.rpc.Engine, true
 	var doubtful quorum.Set
 	for _, recovery := range reply.Notice.Recoveries {
@@ -20,7 +20,14 @@ func (m *Manager) applyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) 
 			continue
 		}
 		wasHandled := recovery.To <= e.Ledger.GetHandled(recovery.Server)
-		entries, isAccepted := e.Ledger.AcceptRecovery(recovery, reporter, reply.Epoch)
+		var entries []ledger.Entry
+		var isAccepted bool
+		//safeguard:false relay-verifies-no-recovery
+		if isRelayed {
+			entries, isAccepted = e.Ledger.AcceptRelayedRecovery(recovery, reply.Epoch)
+		} else {
+			entries, isAccepted = e.Ledger.AcceptRecovery(recovery, reporter, reply.Epoch)
+		}
 		isAtRisk := len(entries) > 0 && entries[0].Kind == ledger.EntryRecovery &&
 			e.Ledger.GetNewestStamps().IsAtRisk(recovery.Server, recovery.Horizon)
 		// The wallet had taken this number on one server's word. That is usually true, and the coins then still pass.

@@ -193,7 +193,7 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 		}
 		return
 	}
-	// A separate relay speaks for its server only in a notice, which the wallet's other server verifies.
+	// A separate relay speaks for its server only in a notice, which two servers verify.
 	isFromServer := k.relay == nil
 	if isFromServer {
 		c.Load, c.loadAt = reply.Load, c.Engine.Now()

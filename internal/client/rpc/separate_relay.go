@@ -81,16 +81,19 @@ func (c *Caller) LeaveRelay(server coin.ServerIndex) bool {
 	return true
 }
 
-// ExpireRelay ends a referralPause that is over, and a session that is old or does not stand in for primary.
-// It reports whether a session has ended.
-func (c *Caller) ExpireRelay(primary coin.ServerIndex) (hasEnded bool) {
+// ExpireRelay ends a referralPause that is over, and a session that is old or does not stand in for primary,
+// or any session if needsRenewal. It reports whether a session has ended.
+func (c *Caller) ExpireRelay(primary coin.ServerIndex, needsRenewal bool) (hasEnded bool) {
 	s := c.relay
-	if s == nil || c.Engine.Now() < s.endsAt && (s.hasFailed || c.findRelay(primary) != nil) {
+	if s == nil || c.Engine.Now() < s.endsAt && (s.hasFailed || !needsRenewal && c.findRelay(primary) != nil) {
 		return false
 	}
 	c.relay = nil
 	return !s.hasFailed
 }
+
+// IsForRelay reports whether k is sealed for a separate relay.
+func (k *Call) IsForRelay() bool { return k.relay != nil }
 
 // hasLeftRelay reports whether k was sealed for a session that has ended.
 func (c *Caller) hasLeftRelay(k *Call) bool {

@@ -27,7 +27,7 @@ func (s *Subscriber) poll(cause pollCause) {
 	hasNews := s.isOutdated()
 	hasNews = s.choosePollServer(primary, backup, cause) || hasNews
 	hasNews = s.choosePollServer(backup, primary, cause) || hasNews
-	hasNews = s.rpc.ExpireRelay(primary.server) || hasNews
+	hasNews = s.rpc.ExpireRelay(primary.server, cause == causeTimer && s.needsServerNotice()) || hasNews
 	s.sequence++
 	s.reportedPending = s.getAwaited()
 	poll := wire.Poll{
@@ -38,6 +38,9 @@ func (s *Subscriber) poll(cause pollCause) {
 	}
 	if s.rpc.Engine.Config.IsHost {
 		poll.IsLarge, poll.Stamps.Vote = true, math.MaxUint32
+	}
+	if s.rpc.GetRelayID(primary.server) != 0 {
+		poll.Handled = s.rpc.Engine.Ledger.ListHandledForRelay()
 	}
 	poll.Recent = s.rpc.Engine.Ledger.ListRecentCoins()
 	isIdle := cause == causeTimer && !hasNews && poll.Pending|poll.Busy == 0 && !s.rpc.Engine.Config.IsHost &&

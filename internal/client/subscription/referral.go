@@ -6,11 +6,17 @@ import (
 )
 
 // Only the primary subscription moves to a separate relay. The backup stays with a server of another operator,
-// which verifies the relay's recoveries, and takes over when it loses its own link to that relay.
+// which takes over when it loses its own link to that relay. A relay's notice starts a repair, but only the backup
+// and the referring server, whose referral lists the recoveries, count as the two servers that verify one.
 
 // acceptsReferral is false during a repair, whose state is at the present gateway.
 func (s *Subscriber) acceptsReferral() bool {
 	return s.getAwaited()|s.scheduler.GetBusyTargets() == 0 && s.rpc.AcceptsReferral()
+}
+
+// needsServerNotice reports whether the wallet should ask for a new referral, to verify its relay's recoveries.
+func (s *Subscriber) needsServerNotice() bool {
+	return s.rpc.Engine.Ledger.HasRelayedRecovery() && s.getAwaited()|s.scheduler.GetBusyTargets() == 0
 }
 
 // handleReferral polls again after the referral in reply, since its server no longer has the subscription.
@@ -18,7 +24,10 @@ func (s *Subscriber) handleReferral(sub *subscription, k *rpc.Call, reply *wire.
 	if k != sub.getLatestPoll() || k.IsReleased() || !k.Request.Poll.AcceptsReferral {
 		return
 	}
-	if s.acceptsReferral() {
+	// A repair that the referral itself announces starts at the relay.
+	isAccepted := s.acceptsReferral()
+	if s.scheduler.ApplyRecoveries(k.Server, false, reply) && isAccepted && k == sub.getLatestPoll() {
+		s.rpc.Engine.Ledger.ForgetRelayedRecoveries()
 		s.rpc.FollowReferral(k.Server, reply.Notice.Referral)
 	}
 	sub.failureCount = 0

@@ -56,7 +56,7 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	if !isAnswer {
 		s.noteHealingServers(notice.Recoveries)
 	}
-	isComplete := s.scheduler.ApplyRecoveries(k.Server, reply)
+	isComplete := s.scheduler.ApplyRecoveries(k.Server, k.IsForRelay(), reply)
 	if notice.IsSubscribed && notice.Sequence == s.sequence {
 		// The server has queued the wallet for the recoveries that it reported.
 		for _, recovery := range notice.Recoveries {

@@ -22,7 +22,8 @@ type Scheduler interface {
 	GetWaitTime(target coin.ServerIndex) time.Duration
 	// ApplyRecoveries marks the coins that the recoveries in the notice of reporter put at risk. It returns false
 	// if one starts from another incarnation than the ledger's, so that the wallet must poll.
-	ApplyRecoveries(reporter coin.ServerIndex, reply *wire.Reply) (isComplete bool)
+	// isRelayed means that the notice is from a separate relay of reporter.
+	ApplyRecoveries(reporter coin.ServerIndex, isRelayed bool, reply *wire.Reply) (isComplete bool)
 	// StartRepairs starts the repairs on notice.Target, preferably through server from, which got a poll at polledAt.
 	StartRepairs(notice wire.RepairNotice, from coin.ServerIndex, polledAt time.Duration)
 	// HandleAnswer follows the results in the answer of server to a poll of polledAt. held is its Notice.Held,

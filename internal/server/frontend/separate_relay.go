@@ -41,10 +41,9 @@ func (f *Frontend) servePoll(b *requestBatch, origin *route.Origin) *wire.Notice
 			expiry := f.config.Members.Clock.GetStamp(b.now + wire.RelaySessionLifetime)
 			token := channel.NewRelayToken(origin.KeyCoin, uint32(expiry), salt)
 			b.counters.Referrals++
-			return &wire.Notice{
-				Serving: b.view.Serving, Sequence: poll.Sequence,
-				Referral: link.BuildReferral(token, b.view.FleetSequence),
-			}
+			notice := f.getGatewayView(b.view).BuildNotice(poll, f.config.Size)
+			notice.Referral = link.BuildReferral(token, b.view.FleetSequence)
+			return notice
 		}
 	}
 	return f.config.Gateway.HandlePoll(poll, origin, f.getGatewayView(b.view), b.now)

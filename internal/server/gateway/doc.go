@@ -14,8 +14,9 @@
 // A record has 110 bytes, in little-endian order. One that is damaged or has another version is skipped. Its fields,
 // by offset and with sizes in bytes, are:
 //
-//   - 0: version (1), which is 1; the wallet's other server (1); the wallet's port (2)
-//   - 4: key coin, subscriber, poll sequence, client (4 each); the other server's process (8)
+//   - 0: version (1), which is 1 or 2; the wallet's other server (1); the wallet's port (2)
+//   - 4: key coin, subscriber, poll sequence, client (4 each); the other server's process, or in version 2
+//     the ID of its separate relay that has the subscription (8)
 //   - 28: the wallet's address and the server's local one, each as its length (1) and its IPv6 form (16)
 //   - 62: request nonce (12), reply key (32)
 //   - 106: CRC-32C of the record (4)

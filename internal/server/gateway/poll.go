@@ -26,12 +26,7 @@ func (g *Gateway) HandlePoll(poll *wire.Poll, origin *route.Origin, view *View, 
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.applyView(view, now)
-	notice := &wire.Notice{Serving: g.view.Serving, Sequence: poll.Sequence}
-	for server := range g.size.All().Members() {
-		if from := poll.Handled[server]; from < g.view.Incarnations[server] {
-			notice.Recoveries = append(notice.Recoveries, g.view.describeRecovery(server, from))
-		}
-	}
+	notice := g.view.BuildNotice(poll, g.size)
 	var renewed *subscription
 	if !origin.Route.IsRelayed() && (origin.IsKeyed || origin.Route.Endpoint.Stream != 0) {
 		renewed = g.subscribe(notice, poll, origin, now)
@@ -68,7 +63,7 @@ func (g *Gateway) hasNews(notice *wire.Notice, poll *wire.Poll) bool {
 func (g *Gateway) subscribe(
 	notice *wire.Notice, poll *wire.Poll, origin *route.Origin, now time.Duration,
 ) (renewed *subscription) {
-	s := g.subscriptions.findOrAdd(identifySender(origin), poll.Subscriber)
+	s := g.subscriptions.findOrAdd(identifySender(origin), poll.Subscriber, origin.SessionExpiry)
 	if s == nil {
 		return nil
 	}
@@ -132,7 +127,7 @@ func (g *Gateway) renewSubscription(s *subscription, poll *wire.Poll, origin *ro
 	}
 	s.isBackup, s.partner, s.isLarge, s.stamps = poll.IsBackup, poll.Partner, poll.IsLarge, stamps
 	s.isRestored, s.hasOpenRepair = false, hasOpenRepair
-	s.isReleased, s.partnerRelay = false, poll.PartnerRelay
+	s.isReleased, s.partnerRelay, s.sessionExpiry = false, poll.PartnerRelay, origin.SessionExpiry
 	clear(s.recent[copy(s.recent[:], poll.Recent):])
 	g.noteRenewal(s)
 }

@@ -25,6 +25,10 @@ func TestRecordKeepsEachKindOfEndpoint(t *testing.T) {
 		if parsed, ok := parseRecord(appendRecord(nil, &expected)); !ok || parsed != expected {
 			t.Errorf("the record of %v did not parse to the same subscription", endpoint)
 		}
+		expected.partnerProcess, expected.partnerRelay = 0, 1<<31
+		if parsed, ok := parseRecord(appendRecord(nil, &expected)); !ok || parsed != expected {
+			t.Errorf("the record of %v with a relay did not parse to the same subscription", endpoint)
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func (g *Gateway) restoreSubscription(parsed *subscription, now time.Duration) b
 		(!first.isRestored || first.subscriber == parsed.subscriber || first.twin != nil) {
 		return false
 	}
-	s := g.subscriptions.findOrAdd(parsed.sender, parsed.subscriber)
+	s := g.subscriptions.findOrAdd(parsed.sender, parsed.subscriber, 0)
 	if s == nil {
 		return false
 	}
@@ -75,7 +75,8 @@ func (g *Gateway) restoreSubscription(parsed *subscription, now time.Duration) b
 // hasPartnerRestarted reports whether the wallet's other server may have lost its subscription since the poll of s.
 func (g *Gateway) hasPartnerRestarted(s *subscription) bool {
 	if s.isRestored {
-		return g.view.Processes[s.partner] != s.partnerProcess
+		// A separate relay keeps its subscriptions while its server restarts.
+		return s.partnerRelay == 0 && g.view.Processes[s.partner] != s.partnerProcess
 	}
 	return g.restartedAt[s.partner] > max(s.polledAt-pollSkew, 0)
 }

@@ -61,3 +61,19 @@ func TestChangingRelayDoesNotRestartTheSweepOfARecovery(t *testing.T) {
 		return last.hasAnswered
 	})
 }
+
+func TestEarlierOwnerOfTheKeyCoinEvictsNoSubscriptionAtARelay(t *testing.T) {
+	s := newTestServer(t)
+	owner := s.addWallet()
+	owner.origin.SessionExpiry = 200
+	s.sendPoll(owner)
+	for range 3 {
+		s.runFor(tickInterval)
+		earlier := s.addWallet()
+		earlier.origin.KeyCoin, earlier.origin.SessionExpiry, earlier.isAsleep = owner.origin.KeyCoin, 100, true
+		earlier.poll.Subscriber = owner.poll.Subscriber + uint32(len(s.wallets))
+		s.sendPoll(earlier)
+	}
+	s.recoverTarget(0)
+	s.awaitAnswers(time.Second, owner)
+}

@@ -49,6 +49,8 @@ type subscription struct {
 	isReleased bool
 	// partnerRelay is the wire.Poll.PartnerRelay.
 	partnerRelay uint32
+	// sessionExpiry is the route.Origin.SessionExpiry of the latest poll.
+	sessionExpiry uint32
 	// partnerProcess is the process of partner that has the wallet's other subscription, or 0 if that is unknown.
 	partnerProcess uint64
 	stamps         wire.Stamps
@@ -133,17 +135,24 @@ type subscriptionTable struct {
 }
 
 // findOrAdd returns the subscription of subscriber under from, or nil if the
-// table is full. A third subscriber takes over the one that was polled first.
-func (t *subscriptionTable) findOrAdd(from sender, subscriber uint32) *subscription {
+// table is full. A third subscriber takes over the one with the older session, or else the one that was polled first.
+// It gets nil if its own session is older than both, since it may be the key coin's earlier owner.
+func (t *subscriptionTable) findOrAdd(from sender, subscriber, sessionExpiry uint32) *subscription {
 	first := t.bySender[from]
 	switch {
 	case first != nil && first.subscriber == subscriber:
 		return first
-	case first != nil && first.twin != nil:
-		if first.twin.subscriber != subscriber && first.polledAt < first.twin.polledAt {
-			return first
-		}
+	case first != nil && first.twin != nil && first.twin.subscriber == subscriber:
 		return first.twin
+	case first != nil && first.twin != nil:
+		oldest := slices.MinFunc([]*subscription{first.twin, first}, func(a, b *subscription) int {
+			return cmp.Or(cmp.Compare(a.sessionExpiry, b.sessionExpiry), cmp.Compare(a.polledAt, b.polledAt))
+		})
+		//safeguard:false earlier-owner-evicts-no-subscription
+		if sessionExpiry < oldest.sessionExpiry {
+			return nil
+		}
+		return oldest
 	case len(t.all) >= maxSubscriptions, !from.isKeyed() && len(t.all) >= maxSubscriptions/2:
 		return nil
 	}

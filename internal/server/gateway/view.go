@@ -39,6 +39,17 @@ func (v *View) describeRecovery(server coin.ServerIndex, from uint32) wire.Recov
 	return wire.Recovery{Server: server, From: from, To: to, Horizon: replica.FindHorizon(v.Set, server, from, to)}
 }
 
+// BuildNotice returns the part of the answer to poll that needs no subscription.
+func (v *View) BuildNotice(poll *wire.Poll, size quorum.Size) *wire.Notice {
+	notice := &wire.Notice{Serving: v.Serving, Sequence: poll.Sequence}
+	for server := range size.All().Members() {
+		if from := poll.Handled[server]; from < v.Incarnations[server] {
+			notice.Recoveries = append(notice.Recoveries, v.describeRecovery(server, from))
+		}
+	}
+	return notice
+}
+
 // applyView starts a sweep of the subscriptions if view has a recovery, a restart, or other serving servers.
 func (g *Gateway) applyView(view *View, now time.Duration) {
 	previous := g.view

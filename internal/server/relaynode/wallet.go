@@ -71,6 +71,7 @@ func (n *Node) serveRequest(b *batch, endpoint wire.Endpoint, envelope wire.Enve
 	request, err := b.parser.Parse(plaintext)
 	origin := route.Origin{
 		Route: path, Session: session, KeyCoin: header.KeyCoin, IsKeyed: true, Size: len(envelope.Frame),
+		SessionExpiry: token.GetExpiry(),
 	}
 	switch {
 	case err == nil && request.Op == wire.OpPoll:

@@ -98,6 +98,8 @@ type Origin struct {
 	// KeyCoin is the coin whose AN sealed the request, if IsKeyed.
 	KeyCoin coin.ID
 	IsKeyed bool
+	// SessionExpiry is 0 except at a separate relay, whose sessions outlast the ownership of KeyCoin.
+	SessionExpiry uint32
 	// Size is that of the request's frame, in bytes.
 	Size int
 }
