@@ -19,7 +19,7 @@ const (
 	formatRelay            = "lodestone-relay"
 	formatRelayCertificate = "lodestone-relay-certificate"
 
-	// DefaultRelayCertificateLifetime bounds the use of a stolen key, since a certificate cannot be revoked.
+	// DefaultRelayCertificateLifetime bounds the use of a stolen key at the servers that have not revoked it.
 	DefaultRelayCertificateLifetime = 30 * 24 * time.Hour
 	// MaxRelayCertificateLifetime is how far in the future a certificate may expire.
 	MaxRelayCertificateLifetime = 90 * 24 * time.Hour
@@ -152,7 +152,7 @@ func (f *Fleet) VerifyRelay(certificate *RelayCertificate, key ed25519.PublicKey
 			f.GetSequence())
 	//safeguard:false separate-relay-certificate-expires
 	case !now.Before(certificate.Expiry):
-		return fmt.Errorf("%w: the certificate expired at %s; run 'lodestone relay certify' again", ErrInvalid, expiry)
+		return fmt.Errorf("%w: the certificate expired at %s; run 'lodestone server certify' again", ErrInvalid, expiry)
 	case certificate.Expiry.Sub(now) > MaxRelayCertificateLifetime+relayClockTolerance:
 		return fmt.Errorf("%w: the certificate expires at %s, expected at most %v from now; check the clocks",
 			ErrInvalid, expiry, MaxRelayCertificateLifetime)

@@ -134,7 +134,9 @@ func TestOperatorsRelayRunsUntilItsServerIsReplaced(t *testing.T) {
 	f.waitForStatus(operator, "a ready relay", func(status server.Status) bool {
 		return len(status.Relays) == 1 && status.Relays[0].IsReady
 	})
-	f.waitForStatus(0, "a relay link", func(status server.Status) bool { return status.RelayLinks == 1 })
+	for other := range 2 {
+		f.waitForStatus(other, "a relay link", func(status server.Status) bool { return status.RelayLinks == 1 })
+	}
 	f.runCommand(cli.ExitLocked, "relay", "run", "--dir", directory)
 	serverURL := "http://" + f.Description.Servers[operator].StatusAddress
 	for url, expected := range map[string]string{
@@ -149,6 +151,18 @@ func TestOperatorsRelayRunsUntilItsServerIsReplaced(t *testing.T) {
 			return nil
 		})
 	}
+
+	// Any operator may refuse the relay.
+	publicPath := filepath.Join(directory, relaydir.PublicFileName)
+	for range 2 {
+		f.runCommand(cli.ExitOK, "server", "revoke", "--dir", f.GetServerDirectory(1), publicPath)
+	}
+	f.runCommand(cli.ExitInvalidInput, "server", "certify", "--dir", f.GetServerDirectory(1),
+		"--output", filepath.Join(directory, "unused.toml"), publicPath)
+	f.waitForStatus(operator, "a relay with 24 links", func(status server.Status) bool {
+		return len(status.Relays) == 1 && status.Relays[0].LinkedServers == fleet.ServerCount-1
+	})
+	f.waitForStatus(1, "no relay link", func(status server.Status) bool { return status.RelayLinks == 0 })
 
 	// The relay has its own fleet file, so it learns of the succession from the servers.
 	f.replaceOperator(operator)

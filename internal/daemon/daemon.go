@@ -39,6 +39,7 @@ type Options struct {
 	// FleetPath, if not empty, is the file of Fleet. The server follows its changes, and stores successions in it.
 	FleetPath string
 	// Directory, if not empty, is the server directory. Snapshots include its records of signatures.
+	// The server refuses the relays that it revokes.
 	Directory string
 	// DataDirectory holds the coin table, and the copy of Fleet that fleetwatch.Load reads.
 	DataDirectory string

@@ -2,10 +2,12 @@ package daemon
 
 import (
 	"crypto/ed25519"
+	"time"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/server/relaytable"
+	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/transport"
 )
 
@@ -18,6 +20,8 @@ type relayLinkHandler struct {
 	certificate *fleet.RelayCertificate
 	// verifiedIn is the fleet in which the certificate was last verified.
 	verifiedIn *fleet.Fleet
+	// revocationCheckAt is the boot-clock time from which the next message needs a check for a revocation.
+	revocationCheckAt time.Duration
 }
 
 // acceptRelay implements transport.RelayAcceptor.
@@ -31,6 +35,9 @@ func (p *process) acceptRelay(
 	handler := &relayLinkHandler{process: p, running: p.running.Load(), certificate: certificate}
 	handler.verifiedIn = p.tracker.GetFleet()
 	if err := handler.verifiedIn.VerifyRelay(certificate, key, p.WallClock()); err != nil {
+		return nil, err
+	}
+	if err := handler.checkRevocation(); err != nil {
 		return nil, err
 	}
 	if handler.running == nil {
@@ -57,6 +64,19 @@ func (h *relayLinkHandler) HandleMessages(messages [][]byte) error {
 		}
 		h.verifiedIn = current
 	}
+	if err := h.checkRevocation(); err != nil {
+		return err
+	}
 	h.RelayLink.HandleMessages(messages)
 	return nil
+}
+
+// checkRevocation looks for a revocation of the relay's key once per certificateCheckInterval.
+func (h *relayLinkHandler) checkRevocation() error {
+	now := readBootClock()
+	if h.process.Directory == "" || now < h.revocationCheckAt {
+		return nil
+	}
+	h.revocationCheckAt = now + certificateCheckInterval
+	return serverdir.CheckRevocation(h.process.Directory, h.certificate.Key)
 }

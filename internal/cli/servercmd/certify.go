@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/serverdir"
 )
 
 func newCertifyCommand() *cobra.Command {
@@ -21,11 +22,12 @@ func newCertifyCommand() *cobra.Command {
 		Long: `Sign RELAY, the relay.toml from 'lodestone relay init', with this server's
 identity. Copy the output to relay-certificate.toml in the relay's directory.
 The server may be running, and needs no restart. To renew a certificate, run
-this again. A certificate cannot be revoked: it ends at its expiry, or when a
-succession replaces this server.
+this again. A certificate ends at its expiry, when a succession replaces this
+server, or by 'lodestone server revoke'.
 
 Exit codes: 0 signed; 1 a file cannot be read or written, or the output exists
-and is no certificate; 2 usage; 7 invalid relay file, fleet file or identity.`,
+and is no certificate; 2 usage; 7 invalid or revoked relay file, invalid fleet
+file or identity.`,
 		Example: "  lodestone server certify --dir /var/lib/lodestone --output relay-certificate.toml relay.toml",
 		Args: cobra.MatchAll(cobra.ExactArgs(1), func(*cobra.Command, []string) error {
 			if lifetime < time.Second || lifetime > fleet.MaxRelayCertificateLifetime {
@@ -39,6 +41,9 @@ and is no certificate; 2 usage; 7 invalid relay file, fleet file or identity.`,
 				return err
 			}
 			relay, err := fleet.LoadRelay(arguments[0])
+			if err == nil {
+				err = serverdir.CheckRevocation(paths.directory, relay.Key)
+			}
 			if err != nil {
 				return ClassifyError(err)
 			}

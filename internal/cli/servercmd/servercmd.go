@@ -26,7 +26,7 @@ const defaultDirectory = "/var/lib/lodestone"
 func NewCommand() *cobra.Command {
 	group := cli.NewGroupCommand("server", "Run one authenticity server",
 		newInitCommand(), newRunCommand(), newSnapshotCommand(), newRestoreCommand(), newTrustCommand(),
-		newAdoptCommand(), newSignCommand(), newCertifyCommand())
+		newAdoptCommand(), newSignCommand(), newCertifyCommand(), newRevokeCommand())
 	group.Example = "  lodestone server run --dir /var/lib/lodestone"
 	return group
 }
