@@ -100,6 +100,9 @@ class Storm:
         self.groups = {"Target": [self.target], "Relays": self.relays, "Wallets": self.wallets}
         for index in range(len(report.get("hosts") or [])):
             self.groups[f"Host {index}"] = [load_machine(sample_directory, f"host-{index}", start_time)]
+        if relay_count := report["workload"].get("relays", 0) * len(report["servers"]):
+            names = [f"relay-{index}" for index in range(relay_count)]
+            self.groups["Separate relays"] = [load_machine(sample_directory, name, start_time) for name in names]
         self.serving_time, self.heal_time = self.restore["serving_seconds"], self.restore["heal_seconds"]
         # The last coins of a machine come so late that its own 99% marks the end of its load.
         self.bulk_end = get_quantile((shard["healed_s"]["p99"] for shard in self.shards), 0.9)

@@ -1,17 +1,19 @@
 #!/bin/bash
-# Runs one server, host or wallet role of lodestone-bench beside sample_machine.py, which ends with it.
+# Runs one role of lodestone-bench beside sample_machine.py, which ends with it.
 #
-# Usage: run_role.sh BENCH_BINARY server|host|wallets INDEX COORDINATOR_ADDRESS DATA_DIRECTORY OUTPUT_DIRECTORY
+# Usage: run_role.sh BENCH_BINARY server|host|relay|wallets INDEX COORDINATOR_ADDRESS DATA_DIRECTORY OUTPUT_DIRECTORY
 set -euo pipefail
 
 bench=$1 role=$2 index=$3 coordinator=$4 data_directory=$5 output_directory=$6
-first_status_port=7050
+first_status_port=7050 relay_port=7075
 role_flags=() sampler_flags=()
 if [[ $role != wallets ]]; then
 	role_flags=(--listen-host 0.0.0.0)
 fi
 if [[ $role == server ]]; then
 	sampler_flags=(--metrics-url "http://127.0.0.1:$((first_status_port + index))/metrics")
+elif [[ $role == relay ]]; then
+	sampler_flags=(--metrics-url "http://127.0.0.1:$relay_port/metrics")
 fi
 
 mkdir -p "$output_directory"

@@ -17,7 +17,7 @@ CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "ste
 SECTOR_BYTES = 512
 METRIC_NAMES = (
     "queue_depth", "repair_", "catch_up_progress_ratio", "fixes_total", "sync_duration_seconds_", "requests_total",
-    "refusals_total",
+    "refusals_total", "relay_", "subscribers",
 )
 NETWORK_COUNTERS = (
     "Udp:InDatagrams", "Udp:OutDatagrams", "Udp:RcvbufErrors", "Tcp:InSegs", "Tcp:OutSegs", "Tcp:RetransSegs",
@@ -79,7 +79,7 @@ def read_metrics(url: str) -> dict[str, float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_path", help="ROLE-INDEX.samples.gz")
-    parser.add_argument("--metrics-url", help="the /metrics route of this machine's server")
+    parser.add_argument("--metrics-url", help="the /metrics route of this machine's server or relay")
     parser.add_argument("--interval-s", type=float, default=0.25)
     arguments = parser.parse_args()
     is_stopped = threading.Event()
