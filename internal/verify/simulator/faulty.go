@@ -205,7 +205,7 @@ func (f *faultyServer) falsifyReply(request *wire.Request, reply *wire.Reply) {
 	changed, err := wire.ParseReply(changed.Append(nil))
 	if err == nil && len(changed.Reports) == len(reply.Reports) && len(changed.Results) == len(reply.Results) {
 		f.world.logf("S%d falsifies that reply: incarnation %d stamp %d %+v %+v %+v",
-			f.servers.First(), changed.Incarnations, changed.Stamp, changed.Reports, changed.Notice, changed.Scan)
+			f.servers.First(), changed.Incarnations, changed.Stamp, changed.Reports, jsonValue{changed.Notice}, changed.Scan)
 		*reply = changed
 	}
 }

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"encoding/json"
 	"reflect"
 
 	"example.com/lodestone/internal/channel"
@@ -97,7 +98,18 @@ func (l *relayLiar) falsifyReply(reply *wire.Reply) {
 		}
 	}
 	if parsed, err := wire.ParseReply(changed.Append(nil)); err == nil {
-		l.world.logf("a relay falsifies that reply: %+v %+v", parsed.Notice, parsed.Collect)
+		l.world.logf("a relay falsifies that reply: %v %v", jsonValue{parsed.Notice}, jsonValue{parsed.Collect})
 		*reply = parsed
 	}
+}
+
+// jsonValue prints what a value's nested pointers refer to. Their addresses would differ between two runs of a seed.
+type jsonValue struct{ value any }
+
+func (v jsonValue) String() string {
+	text, err := json.Marshal(v.value)
+	if err != nil {
+		return err.Error()
+	}
+	return string(text)
 }
