@@ -26,7 +26,9 @@ func (s *Subscriber) handleReferral(sub *subscription, k *rpc.Call, reply *wire.
 	}
 	// A repair that the referral itself announces starts at the relay.
 	isAccepted := s.acceptsReferral()
-	if s.scheduler.ApplyRecoveries(k.Server, false, reply) && isAccepted && k == sub.getLatestPoll() {
+	//safeguard:replace referral-reports-recoveries s.scheduler.ApplyRecoveries(k.Server, false, reply) => true
+	isComplete := s.scheduler.ApplyRecoveries(k.Server, false, reply)
+	if isComplete && isAccepted && k == sub.getLatestPoll() {
 		s.rpc.Engine.Ledger.ForgetRelayedRecoveries()
 		s.rpc.FollowReferral(k.Server, reply.Notice.Referral)
 	}

@@ -63,7 +63,7 @@ func (g *Gateway) hasNews(notice *wire.Notice, poll *wire.Poll) bool {
 func (g *Gateway) subscribe(
 	notice *wire.Notice, poll *wire.Poll, origin *route.Origin, now time.Duration,
 ) (renewed *subscription) {
-	s := g.subscriptions.findOrAdd(identifySender(origin), poll.Subscriber, origin.SessionExpiry)
+	s := g.subscriptions.findOrAdd(identifySender(origin), poll.Subscriber)
 	if s == nil {
 		return nil
 	}

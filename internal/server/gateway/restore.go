@@ -60,7 +60,7 @@ func (g *Gateway) restoreSubscription(parsed *subscription, now time.Duration) b
 		(!first.isRestored || first.subscriber == parsed.subscriber || first.twin != nil) {
 		return false
 	}
-	s := g.subscriptions.findOrAdd(parsed.sender, parsed.subscriber, 0)
+	s := g.subscriptions.findOrAdd(parsed.sender, parsed.subscriber)
 	if s == nil {
 		return false
 	}

@@ -135,9 +135,9 @@ type subscriptionTable struct {
 }
 
 // findOrAdd returns the subscription of subscriber under from, or nil if the
-// table is full. A third subscriber takes over the one with the older session, or else the one that was polled first.
-// It gets nil if its own session is older than both, since it may be the key coin's earlier owner.
-func (t *subscriptionTable) findOrAdd(from sender, subscriber, sessionExpiry uint32) *subscription {
+// table is full. A third subscriber takes over the one with the older session,
+// which may be of the key coin's earlier owner, or else the one that was polled first.
+func (t *subscriptionTable) findOrAdd(from sender, subscriber uint32) *subscription {
 	first := t.bySender[from]
 	switch {
 	case first != nil && first.subscriber == subscriber:
@@ -145,14 +145,10 @@ func (t *subscriptionTable) findOrAdd(from sender, subscriber, sessionExpiry uin
 	case first != nil && first.twin != nil && first.twin.subscriber == subscriber:
 		return first.twin
 	case first != nil && first.twin != nil:
-		oldest := slices.MinFunc([]*subscription{first.twin, first}, func(a, b *subscription) int {
+		return slices.MinFunc([]*subscription{first.twin, first}, func(a, b *subscription) int {
+			//safeguard:replace earlier-owner-evicts-no-subscription b.sessionExpiry => a.sessionExpiry
 			return cmp.Or(cmp.Compare(a.sessionExpiry, b.sessionExpiry), cmp.Compare(a.polledAt, b.polledAt))
 		})
-		//safeguard:false earlier-owner-evicts-no-subscription
-		if sessionExpiry < oldest.sessionExpiry {
-			return nil
-		}
-		return oldest
 	case len(t.all) >= maxSubscriptions, !from.isKeyed() && len(t.all) >= maxSubscriptions/2:
 		return nil
 	}
