@@ -12,9 +12,10 @@ import (
 
 const (
 	// A link may cause workRate units of work a second, about a third of a core, and workBurst at once.
-	// A unit is one coin of an IssueRequest, or bytesPerUnit bytes of a message. A message costs messageWork more.
-	workRate, workBurst       = 500_000, 1 << 17
-	bytesPerUnit, messageWork = 64, 64
+	// A unit is one coin of an IssueRequest, or bytesPerUnit bytes of a message. A message costs messageWork more,
+	// and each fix in it fixWork, since a short one too is opened and answered.
+	workRate, workBurst                = 500_000, 1 << 17
+	bytesPerUnit, messageWork, fixWork = 64, 64, 4
 	// viewInterval is how often an unchanged view is repeated, for its clock.
 	viewInterval = 5 * time.Second
 )
@@ -92,6 +93,10 @@ func (l *Link) readFixes(in *Inbound, batch []byte) {
 		//safeguard:false separate-relay-carries-only-fixes
 		if relayed.Kind != wire.RelayedPulledFix {
 			in.MalformedCount++
+			continue
+		}
+		if !l.takeWork(fixWork) {
+			in.LimitedCount++
 			continue
 		}
 		path := route.Route{

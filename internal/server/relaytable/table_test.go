@@ -159,3 +159,15 @@ func TestRelayCanSendOnlyFixesAndRequestsForTicketsAtABoundedRate(t *testing.T) 
 		t.Errorf("%d requests were read and %d dropped, expected 1 to %d read", count, in.LimitedCount, workBurst/1024)
 	}
 }
+
+func TestShortFixesCountTowardTheRateOfALink(t *testing.T) {
+	f := newTestTable(t)
+	var batch []byte
+	for range workBurst / 2 {
+		batch = wire.AppendRelayed(batch, wire.RelayedFrame{Kind: wire.RelayedPulledFix, Frame: []byte{0}})
+	}
+	in := f.addRelay(3, 1, 0).ReadMessages([][]byte{batch}, f.now)
+	if count := len(in.Fixes); count == 0 || count > workBurst/fixWork {
+		t.Errorf("%d fixes were read, expected 1 to %d", count, workBurst/fixWork)
+	}
+}
