@@ -82,9 +82,15 @@ type Host struct {
 
 // CreateHost makes a host without wallets for servers in directory, which it creates if
 // needed, and opens it. It returns [ErrExists] if directory holds a host or a wallet.
+// With options.Database, it calls [MoveHostToDatabase] in between.
 func CreateHost(ctx context.Context, directory string, servers *fleet.Fleet, options Options) (*Host, error) {
 	if err := createDirectory(ctx, buildHostConfig(directory, options), servers); err != nil {
 		return nil, fmt.Errorf("create host: %w", err)
+	}
+	if options.Database != (DatabaseOptions{}) {
+		if err := MoveHostToDatabase(ctx, directory, options); err != nil {
+			return nil, fmt.Errorf("%w; the directory has been created, so call MoveHostToDatabase next", err)
+		}
 	}
 	return OpenHost(ctx, directory, options)
 }
@@ -100,7 +106,10 @@ func createDirectory(ctx context.Context, config walletstore.Config, servers *fl
 	return walletstore.Create(ctx, config, &walletstore.Backup{Key: key, FleetFile: servers.Encode()})
 }
 
-// OpenHost opens the host in directory. It sends nothing. The errors are those of [Open].
+// OpenHost opens the host in directory. It sends nothing. The errors are those of [Open], and [ErrInDatabase].
+//
+// With options.Database it is a standby: it waits until it has the lease or ctx ends, also while the database is
+// unreachable. It may then return [ErrDatabaseConfig], or [ErrUnavailable] if it loses the lease at once.
 func OpenHost(ctx context.Context, directory string, options Options) (*Host, error) {
 	h, err := openHost(ctx, buildHostConfig(directory, options))
 	if err != nil {
@@ -145,6 +154,9 @@ func loadFleet(path string, expectedID fleet.ID) (*fleet.Fleet, error) {
 }
 
 func (h *Host) connect() error {
+	if err := h.adoptSharedFleet(); err != nil {
+		return err
+	}
 	servers, err := loadFleet(h.fleetPath, h.database.FleetID)
 	if err != nil {
 		return err
@@ -158,7 +170,11 @@ func (h *Host) connect() error {
 			source.HandleEnvelope(envelope)
 		}
 	})
-	h.follower = walletnet.NewFollower(h.fleetPath, servers, h.connection.SetFleet)
+	h.follower = walletnet.NewFollower(h.fleetPath, servers, func(next *fleet.Fleet) error {
+		h.shareFleet(next)
+		return h.connection.SetFleet(next)
+	})
+	h.shareFleet(servers)
 	h.follower.Persist(filepath.Dir(h.fleetPath), "")
 	h.answers.follower = h.follower
 	return err
@@ -244,6 +260,9 @@ func (h *Host) Wallet(id string) (*Wallet, error) {
 
 // findAccount is Wallet that also returns a closed account.
 func (h *Host) findAccount(id string) (*Wallet, error) {
+	if err := h.Err(); errors.Is(err, ErrUnavailable) {
+		return nil, err
+	}
 	h.mutex.RLock()
 	account, exists := h.database.Catalog.FindAccount(id)
 	h.mutex.RUnlock()
@@ -280,6 +299,8 @@ func (h *Host) WalletCount() int { return h.database.Catalog.GetTotals().Account
 func (h *Host) Fleet() *fleet.Fleet { return h.follower.GetFleet() }
 
 // Err returns [ErrClosed] after Close, [ErrStorage] after a failed commit, or nil. It does no I/O.
+// On PostgreSQL it returns [ErrUnavailable] from the loss of the lease on, and Run then returns that too. Methods
+// without an error result, such as Balance, show an outdated state from then on, so check Err after them.
 func (h *Host) Err() error { return h.database.Err() }
 
 // SetPassphrase is [Wallet.SetPassphrase] for all wallets of the host.
@@ -368,8 +389,10 @@ func (h *Host) Close() error {
 	}
 	var idle sync.WaitGroup
 	for w := range h.wallets.ListValues() {
-		idle.Add(1)
-		w.notifyIdle(idle.Done)
+		if !errors.Is(h.Err(), ErrUnavailable) { // Without the lease no transfer can finish.
+			idle.Add(1)
+			w.notifyIdle(idle.Done)
+		}
 	}
 	idle.Wait()
 	close(h.closed)

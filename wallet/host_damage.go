@@ -39,6 +39,9 @@ func (h *Host) scrubWallets(numbers []uint32) error {
 }
 
 func (h *Host) scrubFirstWallets() error {
+	if h.database.IsOnPostgres() {
+		return nil // The server has checksums of its own, and a standby must open quickly.
+	}
 	return h.scrubWallets(h.database.Catalog.SelectAccounts(isScrubbedAtOpen))
 }
 
@@ -46,6 +49,9 @@ func isScrubbedAtOpen(a *walletstore.Account) bool { return a.Number < scrubBatc
 
 // scrubLaterWallets scrubs the wallets that opening has not, unless ctx ends first.
 func (h *Host) scrubLaterWallets(ctx context.Context) {
+	if h.database.IsOnPostgres() {
+		return
+	}
 	numbers := h.database.Catalog.SelectAccounts(func(a *walletstore.Account) bool { return !isScrubbedAtOpen(a) })
 	for batch := range slices.Chunk(numbers, scrubBatchSize) {
 		waitFor(ctx, scrubInterval)

@@ -19,13 +19,15 @@ type HostGap struct {
 	Gap
 	// OpenCount counts the wallets with an open gap, also one of their own from [Host.RecoverWallet].
 	OpenCount int `json:"open_count"`
+	// TokensSuspended is [Host.AreTokensSuspended].
+	TokensSuspended bool `json:"tokens_suspended,omitempty"`
 }
 
 // Gap returns the latest gap of the whole host. It asks no server.
 func (h *Host) Gap() HostGap {
 	stored := h.database.GetGap()
 	gap := Gap{stored.RestoreID, stored.IsOpen, gapCauses[stored.Cause]}
-	return HostGap{Gap: gap, OpenCount: h.database.Catalog.GetTotals().OpenGapCount}
+	return HostGap{gap, h.database.Catalog.GetTotals().OpenGapCount, h.AreTokensSuspended()}
 }
 
 // AcknowledgeGap is [Wallet.AcknowledgeGap] for the gap id of the host: in each wallet

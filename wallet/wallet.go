@@ -53,6 +53,8 @@ type Options struct {
 	// IsMoved states that the directory is the newest and only copy of its wallet, so that opening it begins no [Gap].
 	// Set it for one call after a deliberate move, never permanently. See [Wallet.ConfirmMove].
 	IsMoved bool
+	// Database, unless it is the zero value, puts a host on PostgreSQL. A single wallet cannot use it.
+	Database DatabaseOptions
 }
 
 // KeyCache keeps the decrypted seed of the wallet that was last created or opened with it. While the key file
@@ -142,7 +144,7 @@ func buildStoreConfig(directory string, options Options) walletstore.Config {
 	return walletstore.Config{
 		FS: fileowner.Find(directory).NewFS(directory), Directory: directory,
 		Passphrase: options.Passphrase, EncryptionKey: options.EncryptionKey, KeyCache: options.KeyCache,
-		IsMoved: options.IsMoved, IsReadOnly: options.IsReadOnly,
+		IsMoved: options.IsMoved, IsReadOnly: options.IsReadOnly, Postgres: options.Database.buildConfig(),
 	}
 }
 

@@ -23,11 +23,19 @@ type scan struct {
 	direction int
 	// changes are those that were not yielded yet, in that order.
 	changes []change
+	// crossesPartitions is false if the scan skips the leaves outside the partition of start.
+	crossesPartitions bool
 }
 
 func (t *Transaction) scanRows(keys keyRange, direction int, yield func(key, value []byte) bool) {
-	s := scan{t, keys, direction, t.layers.listChanges(keys.start, keys.end)}
-	if direction < 0 {
+	s := scan{transaction: t, keyRange: keys, direction: direction}
+	s.visitRows(yield)
+}
+
+func (s *scan) visitRows(yield func(key, value []byte) bool) {
+	t := s.transaction
+	s.changes = t.layers.listChanges(s.start, s.end)
+	if s.direction < 0 {
 		slices.Reverse(s.changes)
 	}
 	for hasConsumer := s.visitNode(t.root, t.meta.Height, yield); hasConsumer && len(s.changes) > 0; {
@@ -36,7 +44,12 @@ func (t *Transaction) scanRows(keys keyRange, direction int, yield func(key, val
 }
 
 func (s *scan) visitNode(link entry, height uint32, yield func(key, value []byte) bool) bool {
-	view := s.transaction.readInPartition(&link, height, s.start)
+	var view nodeView
+	if s.crossesPartitions {
+		view = s.transaction.readChild(&link)
+	} else {
+		view = s.transaction.readInPartition(&link, height, s.start)
+	}
 	var first int
 	if height > 0 {
 		first = max(view.findFloor(s.start), 0)

@@ -75,6 +75,9 @@ func (c *call) checkToken(token string, required access) error {
 	case required == accessWallet && c.tokens != nil:
 		id := c.request.PathValue(walletParameter)
 		isValid, err := c.tokens.checkToken(id, token)
+		if isValid && c.host.AreTokensSuspended() {
+			return errTokensSuspended
+		}
 		// A wallet that is closed in the host too refuses every request itself, except for the repeat of a stored transfer.
 		if errors.Is(err, wallet.ErrAccountClosed) {
 			if _, hostErr := c.host.Wallet(id); errors.Is(hostErr, wallet.ErrAccountClosed) {

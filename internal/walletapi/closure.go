@@ -38,7 +38,11 @@ func (s *TokenStore) mergeClosures(ctx context.Context, host *wallet.Host) error
 			return fmt.Errorf("close account %q, as %s records: %w", id, tokenStoreFileName, err)
 		}
 	}
-	return cmp.Or(listErr, s.addClosures(closedInHost...))
+	unrecorded := slices.DeleteFunc(closedInHost, func(id string) bool {
+		_, isRecorded := slices.BinarySearch(closedIDs, id)
+		return isRecorded
+	})
+	return cmp.Or(listErr, s.addClosures(unrecorded...))
 }
 
 // closeAgain closes the wallet walletID of host, which was just created or replaced, if s records its closure.

@@ -31,6 +31,8 @@ var internalErrorKind = errorKind{nil, http.StatusInternalServerError, "internal
 
 // errorKinds is ordered: the first match applies.
 var errorKinds = []errorKind{
+	{wallet.ErrUnavailable, http.StatusServiceUnavailable, "unavailable"},
+	{errTokensSuspended, http.StatusServiceUnavailable, "tokens_suspended"},
 	{wallet.ErrStorage, http.StatusInternalServerError, "storage_failed"},
 	{wallet.ErrCorrupt, http.StatusInternalServerError, "data_damaged"},
 	{wallet.ErrInvalidRequest, http.StatusBadRequest, "invalid_request"},

@@ -28,14 +28,18 @@ func (c *call) acknowledgeRequestedGap(acknowledge func(wallet.RestoreID) error)
 	if err := c.readJSON(maxBodySize, &body); err != nil {
 		return err
 	}
-	if body.RestoreID == "" {
-		return buildRequestError("field restore_id is missing or empty, expected that of the gap")
-	}
-	id, err := wallet.ParseRestoreID(body.RestoreID)
+	id, err := parseRestoreIDField(body.RestoreID)
 	if err != nil {
 		return err
 	}
 	return acknowledge(id)
+}
+
+func parseRestoreIDField(text string) (wallet.RestoreID, error) {
+	if text == "" {
+		return 0, buildRequestError("field restore_id is missing or empty, expected that of the gap")
+	}
+	return wallet.ParseRestoreID(text)
 }
 
 func (c *call) acknowledgeGap() (wallet.Gap, error) {

@@ -53,6 +53,7 @@ func newService(options Options) *service {
 		pool: newMemoryPool(), metrics: newMetrics(),
 	}
 	s.connections = newConnectionTable(s.updateMemoryLimit())
+	s.addReadinessGauge()
 	return s
 }
 
@@ -101,12 +102,14 @@ func (c *call) serve(routes []route) {
 			c.response.Header().Set("Connection", "close")
 			defer c.discardBody()
 		}
-		kind := writeError(c.response, c.explainCancellation(err))
+		// Without the lease, the state from which err derives may be outdated.
+		kind := writeError(c.response, cmp.Or(c.checkLease(), c.explainCancellation(err)))
 		code, attributes = kind.code, []any{"route", c.request.Pattern, "status", kind.status, "code", kind.code}
 		if kind.status == http.StatusInternalServerError {
 			level, attributes = slog.LevelError, append(attributes, "error", err)
 		}
-	} else if c.request.Pattern == healthPath || c.request.Pattern == metricsPath {
+	}
+	if c.request.Pattern == readinessPath || code == "ok" && isServedByStandby(c.request.Pattern) {
 		level = slog.LevelDebug // Probes and scrapes would fill the log.
 	}
 	if c.host != nil && c.wallet != nil {
@@ -118,12 +121,15 @@ func (c *call) serve(routes []route) {
 
 // dispatch checks the access, method, query and idempotency key, before any of the body is read.
 func (c *call) dispatch(routes []route) error {
+	if err := c.checkLease(); err != nil {
+		return err
+	}
 	if len(routes) == 0 {
 		return cmp.Or(c.checkAccess(accessDaemon), fmt.Errorf("%w: no such route; GET %s lists the routes", wallet.ErrNotFound, descriptionPath))
 	}
 	index := slices.IndexFunc(routes, func(r route) bool {
 		// Some load balancers probe with HEAD.
-		return r.method == c.request.Method || r.path == healthPath && c.request.Method == http.MethodHead
+		return r.method == c.request.Method || isProbe(r.path) && c.request.Method == http.MethodHead
 	})
 	route := routes[max(index, 0)]
 	defer c.trackCall(route.access)()
@@ -142,7 +148,7 @@ func (c *call) dispatch(routes []route) error {
 	if err != nil {
 		return err
 	}
-	if route.path == healthPath {
+	if isProbe(route.path) {
 		return route.serve(c) // A probe has no token, and must not fail because of other requests.
 	}
 	if route.requiresKey {

@@ -34,6 +34,8 @@ func ServeHost(ctx context.Context, listener net.Listener, host *wallet.Host, to
 	s.metrics.addGauge("damaged_wallets", "Hosted wallets that are refused because their stored data is damaged.", nil,
 		func() int { return len(host.ListDamagedWallets()) })
 	s.metrics.addOpenGapsGauge(func() int { return host.Gap().OpenCount })
+	s.metrics.addGauge("tokens_suspended", "1 while the wallets' tokens are refused after lost commits.", nil,
+		func() int { return convertToInteger(host.AreTokensSuspended()) })
 	return s.run(ctx, listener, listHostRoutes())
 }
 
@@ -61,6 +63,7 @@ func listAdministrationRoutes() []route {
 		{http.MethodGet, "/v1/host/balance", accessDaemon, nil, false, serveJSON((*call).getHostBalance)},
 		{http.MethodGet, "/v1/host/gap", accessDaemon, nil, false, serveJSON((*call).getHostGap)},
 		{http.MethodPost, "/v1/host/gap/acknowledge", accessDaemon, nil, false, serveJSON((*call).acknowledgeHostGap)},
+		{http.MethodPost, resumeTokensPath, accessDaemon, nil, false, serveJSON((*call).resumeTokens)},
 		{http.MethodPost, "/v1/host/rotate", accessDaemon, []string{timeoutParameter}, false,
 			serveJSON((*call).rotateHostCoins)},
 	}

@@ -68,12 +68,7 @@ func (m *metrics) addBalance(getBalance func() wallet.Balance) {
 
 func (m *metrics) addWallet(w *wallet.Wallet) {
 	m.addBalance(w.Balance)
-	m.addOpenGapsGauge(func() int {
-		if w.Gap().IsOpen {
-			return 1
-		}
-		return 0
-	})
+	m.addOpenGapsGauge(func() int { return convertToInteger(w.Gap().IsOpen) })
 }
 
 func (m *metrics) addOpenGapsGauge(getCount func() int) {

@@ -389,6 +389,31 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/HostGap"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/host/gap/resume-tokens:
+    description: Only on a host, for the administrator.
+    servers: [{url: "http://127.0.0.1:7480"}]
+    post:
+      operationId: resumeTokens
+      summary: Accept the wallets' tokens again after PostgreSQL has lost commits
+      description: First repeat the token replacements and closures that may be lost.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [restore_id]
+              properties:
+                restore_id: {$ref: "#/components/schemas/RestoreID"}
+                has_all_wallets:
+                  type: boolean
+                  description: Every lost wallet has been created again, so later ones need not search for coins.
+      responses:
+        "200":
+          description: The gap, which stays open. A repeat succeeds.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HostGap"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/host/rotate:
     description: Only on a host, for the administrator.
     servers: [{url: "http://127.0.0.1:7480"}]
@@ -419,6 +444,19 @@ paths:
       responses:
         "200":
           description: The daemon serves.
+          content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /readyz:
+    servers: [{url: "http://127.0.0.1:7480"}]
+    get:
+      operationId: getReadiness
+      summary: Test whether the daemon should get requests
+      description: A standby, and a daemon that cannot reach its database, answer `unavailable`.
+      security: []
+      responses:
+        "200":
+          description: The daemon serves its wallets.
           content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -581,6 +619,7 @@ components:
         is_open: {type: boolean}
         cause: {$ref: "#/components/schemas/GapCause"}
         open_count: {$ref: "#/components/schemas/Count"}
+        tokens_suspended: {type: boolean, description: Present while the wallets' tokens are refused.}
     HostRotation:
       type: object
       description: "`saved` counts the coins that are spendable now, and `taken` those that a payee claimed first."
@@ -833,6 +872,8 @@ components:
             - busy
             - result_unavailable
             - shutting_down
+            - unavailable
+            - tokens_suspended
             - token_replaced
         result: {$ref: "#/components/schemas/TransferResult"}
         cursor: {$ref: "#/components/schemas/CursorError"}

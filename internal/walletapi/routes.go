@@ -10,6 +10,7 @@ const (
 	eventsPath      = "/v1/events"
 	healthPath      = "/healthz"
 	metricsPath     = "/metrics"
+	readinessPath   = "/readyz"
 	sendPath        = "/v1/send"
 )
 
@@ -55,6 +56,7 @@ func listDaemonRoutes() []route {
 		{http.MethodPost, backupPath, accessBackup, nil, false, (*call).serveBackup},
 		buildEventLogRoute(accessDaemon),
 		{http.MethodGet, healthPath, accessPublic, nil, false, serveJSON((*call).getHealth)},
+		{http.MethodGet, readinessPath, accessPublic, nil, false, serveJSON((*call).getReadiness)},
 		{http.MethodGet, metricsPath, accessMetrics, nil, false, (*call).serveMetrics},
 	}
 }

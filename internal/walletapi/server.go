@@ -25,6 +25,8 @@ const (
 	transferTimeout = 2 * time.Minute
 	// abortTimeout is the time in which an aborted request can write its error.
 	abortTimeout = 2 * time.Second
+	// failoverAbortTimeout replaces both timeouts of a daemon without the lease, whose requests cannot succeed.
+	failoverAbortTimeout = 250 * time.Millisecond
 	// reloadInterval is how often the configuration is read. Unlike a change notification, a read follows a replaced symbolic link.
 	reloadInterval = time.Second
 )
@@ -54,6 +56,7 @@ type Options struct {
 // backend is what a daemon serves.
 type backend interface {
 	Run(ctx context.Context) error
+	Err() error
 	WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) error
 }
 
@@ -122,10 +125,15 @@ func (s *service) run(ctx context.Context, listener net.Listener, routes []route
 	group.Go(func() error { return s.backend.Run(workContext) })
 	group.Go(func() (err error) {
 		<-ctx.Done()
-		s.options.Logger.Info("shutting down")
 		defer abortWork()
-		defer time.AfterFunc(s.options.ShutdownTimeout, abortWork).Stop()
-		shutdownContext, cancel := context.WithTimeout(context.Background(), s.options.ShutdownTimeout+abortTimeout)
+		workTimeout, closeTimeout := s.options.ShutdownTimeout, s.options.ShutdownTimeout+abortTimeout
+		if errors.Is(s.backend.Err(), wallet.ErrUnavailable) {
+			workTimeout, closeTimeout = 0, failoverAbortTimeout
+		} else {
+			s.options.Logger.Info("shutting down")
+		}
+		defer time.AfterFunc(workTimeout, abortWork).Stop()
+		shutdownContext, cancel := context.WithTimeout(context.Background(), closeTimeout)
 		defer cancel()
 		for _, server := range servers {
 			if server.Shutdown(shutdownContext) != nil {

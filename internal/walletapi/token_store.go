@@ -6,19 +6,17 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
-	"path/filepath"
 	"strings"
 
-	"example.com/lodestone/internal/migrate/walletformat"
+	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
 )
 
 const (
-	tokenStoreFileName = "tokens.db"
+	tokenStoreFileName = walletstore.TokenFileName
 	// The row of a closed account has closureKeyPrefix, with which no wallet ID starts, and the ID. Its value is closureVersion.
 	closureKeyPrefix = "closed/"
 	closureVersion   = 1
@@ -27,7 +25,7 @@ const (
 // TokenStore maps the ID of each hosted wallet to the SHA-256 of its token, and lists the closed accounts. A token has
 // 130 random bits, so its digest needs neither a salt nor a slow hash. It is safe for concurrent use.
 type TokenStore struct {
-	database *treefile.File
+	database rowstore.Store
 	// failures gets the error of a failed write, after which no token can be replaced until the store is reopened.
 	failures chan error
 }
@@ -35,41 +33,16 @@ type TokenStore struct {
 // OpenTokenStore opens, migrates or creates the store in directory, whose lock the caller must hold.
 // If the file is an older copy, a wallet whose token was replaced since has none.
 func OpenTokenStore(directory string) (*TokenStore, error) {
-	path := filepath.Join(directory, tokenStoreFileName)
-	database, err := walletformat.OpenTokenStore(vfs.OS, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		database, err = createTokenStore(path)
-	}
+	database, err := walletstore.OpenTokenFile(vfs.OS, directory)
 	if err != nil {
 		return nil, addTokenStoreAdvice(err)
 	}
-	if err := database.OpenCommitLog(vfs.OS, revokeReplacedTokens); err != nil {
-		return nil, errors.Join(addTokenStoreAdvice(err), database.Close())
-	}
-	return &TokenStore{database, make(chan error, 1)}, nil
+	return NewTokenStore(rowstore.Tree{File: database}), nil
 }
 
-// revokeReplacedTokens deletes from an older copy of the store the tokens that were replaced later.
-func revokeReplacedTokens(rows *treefile.Transaction, lostTags treefile.TagCounts) (err error) {
-	var walletIDs [][]byte
-	for key := range rows.Ascend([]byte{0}, []byte{0xff}) {
-		if lostTags[treefile.ComputeTag(key)] > 0 {
-			walletIDs = append(walletIDs, key)
-		}
-	}
-	slog.Warn("the token store is an older copy; issue again the tokens that were issued since", "file", tokenStoreFileName, "lost_tokens", len(lostTags))
-	for index := 0; index < len(walletIDs) && err == nil; index++ {
-		err = rows.Delete(walletIDs[index])
-	}
-	return err
-}
-
-// createTokenStore gives every store the same file ID, so that the commit log outlasts the removal of the file.
-func createTokenStore(path string) (*treefile.File, error) {
-	if err := treefile.Create(vfs.OS, path, 0, (*treefile.File).MarkConverted); err != nil {
-		return nil, err
-	}
-	return treefile.Open(vfs.OS, path)
+// NewTokenStore returns the store in database, such as a result of [wallet.Host.TokenRows].
+func NewTokenStore(database rowstore.Store) *TokenStore {
+	return &TokenStore{database, make(chan error, 1)}
 }
 
 func addTokenStoreAdvice(err error) error {
@@ -82,10 +55,12 @@ func addTokenStoreAdvice(err error) error {
 // Close closes the store's file.
 func (s *TokenStore) Close() error { return s.database.Close() }
 
-// update commits the changes of write. After any failure but damage, which is wallet.ErrCorrupt, s.failures has an error.
-func (s *TokenStore) update(write func(*treefile.Transaction) error) error {
+// update commits the changes of write. After any failure but wallet.ErrCorrupt and
+// wallet.ErrUnavailable, s.failures has an error.
+func (s *TokenStore) update(write func(rowstore.Rows) error) error {
 	err := s.database.Update(write)
-	if err == nil || errors.Is(err, treefile.ErrDamaged) {
+	if err == nil || errors.Is(err, treefile.ErrDamaged) || errors.Is(err, wallet.ErrCorrupt) ||
+		errors.Is(err, wallet.ErrUnavailable) {
 		return addTokenStoreAdvice(err)
 	}
 	err = fmt.Errorf("%w: write %s: %w", wallet.ErrStorage, tokenStoreFileName, err)
@@ -100,13 +75,13 @@ func (s *TokenStore) update(write func(*treefile.Transaction) error) error {
 // With keepsExisting, it returns "" instead if there is such a token.
 func (s *TokenStore) issueToken(walletID string, scopes scopeSet, keepsExisting bool) (token string, err error) {
 	key := buildTokenKey(walletID, scopes)
-	err = s.update(func(rows *treefile.Transaction) error {
+	err = s.update(func(rows rowstore.Rows) error {
 		if keepsExisting && rows.Get(key) != nil {
 			return nil
 		}
 		token = scopes.buildTokenPrefix() + rand.Text()
 		digest := sha256.Sum256([]byte(token))
-		rows.AddTag(treefile.ComputeTag(key))
+		rowstore.AddTag(rows, treefile.ComputeTag(key))
 		return rows.Put(key, digest[:])
 	})
 	return token, err
@@ -118,7 +93,7 @@ func (s *TokenStore) checkToken(walletID, token string) (isValid bool, err error
 	if strings.Contains(walletID, "/") {
 		return false, nil // It could name the row of another wallet's scoped token.
 	}
-	err = s.database.View(func(rows *treefile.Transaction) error {
+	err = s.database.View(func(rows rowstore.Rows) error {
 		if isValid = subtle.ConstantTimeCompare(rows.Get(key), digest[:]) == 1; isValid && rows.Get(buildClosureKey(walletID)) != nil {
 			return fmt.Errorf("wallet %q: %w", walletID, wallet.ErrAccountClosed)
 		}
@@ -130,7 +105,7 @@ func (s *TokenStore) checkToken(walletID, token string) (isValid bool, err error
 func buildClosureKey(walletID string) []byte { return []byte(closureKeyPrefix + walletID) }
 
 func (s *TokenStore) addClosures(walletIDs ...string) error {
-	return s.update(func(rows *treefile.Transaction) (err error) {
+	return s.update(func(rows rowstore.Rows) (err error) {
 		for _, id := range walletIDs {
 			if key := buildClosureKey(id); err == nil && rows.Get(key) == nil {
 				err = rows.Put(key, []byte{closureVersion})
@@ -153,7 +128,7 @@ func (s *TokenStore) hasToken(walletID string, scopes scopeSet) (bool, error) {
 }
 
 func (s *TokenStore) hasRow(key []byte) (exists bool, err error) {
-	err = s.database.View(func(rows *treefile.Transaction) error {
+	err = s.database.View(func(rows rowstore.Rows) error {
 		exists = rows.Get(key) != nil
 		return nil
 	})
@@ -162,7 +137,7 @@ func (s *TokenStore) hasRow(key []byte) (exists bool, err error) {
 
 // listClosures returns the IDs that have a closure.
 func (s *TokenStore) listClosures() (closedIDs []string, err error) {
-	err = s.database.View(func(rows *treefile.Transaction) error {
+	err = s.database.View(func(rows rowstore.Rows) error {
 		for key := range rows.Ascend(buildClosureKey(""), buildClosureKey("\xff")) {
 			closedIDs = append(closedIDs, string(key[len(closureKeyPrefix):]))
 		}

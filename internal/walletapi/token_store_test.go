@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/filedamage"
@@ -194,7 +195,7 @@ func TestVersion1TokenStoreRevivesNoTokenThatWasReplacedBeforeAndAfterTheUpgrade
 	if err := errors.Join(countErr, openErr); err != nil {
 		t.Fatal(err)
 	}
-	unloggedErr := store.update(func(rows *treefile.Transaction) error { return rows.Put([]byte("alice"), make([]byte, sha256.Size)) })
+	unloggedErr := store.update(func(rows rowstore.Rows) error { return rows.Put([]byte("alice"), make([]byte, sha256.Size)) })
 	_, issueErr := store.issueToken("alice", allScopes, false)
 	closeErr := store.Close()
 	count, err := countValidTokens(directory, version1, tokens)

@@ -12,6 +12,8 @@ var errNoReadableWallet = fmt.Errorf("%w: no wallet of %s is readable, so it is 
 func (c *Config) addRecoveryAdvice(err error) error {
 	if !errors.Is(err, ErrCorrupt) {
 		return err
+	} else if c.Postgres != nil {
+		return fmt.Errorf("%w; the coins are not lost: restore a backup of the database or of the host", err)
 	}
 	return fmt.Errorf("%w; the file was left as it is and the coins are not lost: restore a backup, or %s with %s, into a new directory "+
 		"that has copies of wallet.db.commits and any wallet.rollback; "+

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/fifo"
+	"example.com/lodestone/internal/pgstore"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
@@ -36,11 +37,14 @@ type Database struct {
 	config Config
 	lock   io.Closer
 	file   *file
+	// postgres is the backend of file, or nil if that is a tree file.
+	postgres *pgstore.Store
 	// lostKeys holds the tags of the idempotency keys that a rollback or damage removed. Its map is replaced, never changed.
 	lostKeys atomic.Pointer[map[treefile.Tag]bool]
-	// gap and mayLackWallets change under keyFileMutex.
+	// gap, mayLackWallets and suspendsTokens change under keyFileMutex.
 	gap            atomic.Pointer[Gap]
 	mayLackWallets atomic.Bool
+	suspendsTokens atomic.Bool
 	refusesChanges atomic.Bool
 	// salvagedStores holds the named wallets that loaded as damaged, until the first creation. It then belongs to the writer.
 	salvagedStores []*Store
@@ -141,9 +145,13 @@ func (d *Database) Sync() error {
 func (d *Database) Failed() <-chan struct{} { return d.failed }
 
 // Err returns [ErrClosed] after Close, an error that wraps [ErrStorage] after a failed commit, or nil.
+// On PostgreSQL, a failed commit or an expired lease gives [ErrUnavailable].
 func (d *Database) Err() error {
 	if err := d.currentErr.Load(); err != nil {
 		return *err
+	}
+	if d.postgres != nil {
+		return d.postgres.Err()
 	}
 	return nil
 }
@@ -213,9 +221,7 @@ func (d *Database) runWriter() {
 			err := d.commit(batches, logChanges)
 			d.mutex.Lock()
 			if err != nil {
-				d.err = describeFailure(d.config.addRecoveryAdvice(err))
-				d.currentErr.CompareAndSwap(nil, new(d.err))
-				close(d.failed)
+				d.setFailure(err)
 			}
 		}
 		commitErr := d.err
@@ -234,7 +240,19 @@ func (d *Database) runWriter() {
 	d.isWriting = false
 }
 
+// setFailure makes every later commit fail, with the first cause. The caller holds mutex.
+func (d *Database) setFailure(cause error) {
+	if d.err == nil {
+		d.err = describeFailure(d.config.addRecoveryAdvice(cause))
+		d.currentErr.CompareAndSwap(nil, new(d.err))
+		close(d.failed)
+	}
+}
+
 func describeFailure(err error) error {
+	if errors.Is(err, ErrUnavailable) {
+		return err
+	}
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, errReadOnly) {
 		return fmt.Errorf("%w: %w", ErrStorage, err)
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/migrate/walletformat"
+	"example.com/lodestone/internal/pgstore"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 )
@@ -67,6 +68,8 @@ type Config struct {
 	IsReadOnly bool
 	// Key, unless it is nil, replaces the key file in Open. [Database.SetPassphrase] then creates that file.
 	Key *Key
+	// Postgres, unless it is nil, replaces the database file of a host. Open sets its FS, PositionPath and KeyCheck.
+	Postgres *pgstore.Config
 }
 
 func (c *Config) getPath(name string) string { return filepath.Join(c.Directory, name) }
@@ -233,7 +236,29 @@ func renameDurably(config *Config, oldName, newName string) error {
 // errors to expect are [ErrNotExist], [vfs.ErrLocked], [ErrPassphraseRequired],
 // [ErrWrongPassphrase] and [ErrCorrupt]; none of them changes a file.
 // If the database is a copy, each wallet gets a gap, and the keys that are known to be lost are refused.
+// With Config.Postgres, it waits for the lease.
 func Open(ctx context.Context, config Config) (*Database, error) {
+	d, err := lockDirectory(ctx, config)
+	switch {
+	case err != nil:
+	case config.Postgres != nil:
+		err = d.openPostgres(ctx)
+	case d.IsHost && config.hasPositionFile():
+		err = errors.Join(config.describeMove(), d.lock.Close())
+	default:
+		err = d.openDirectory(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// lockDirectory returns a Database without a file.
+func lockDirectory(ctx context.Context, config Config) (*Database, error) {
+	if config.Postgres != nil && (!config.IsHost || config.IsReadOnly) {
+		return nil, fmt.Errorf("%w: only a host can use a database, and not read-only", pgstore.ErrConfig)
+	}
 	if config.IsReadOnly {
 		config.FS = vfs.NewOverlay(config.FS)
 	}
@@ -246,15 +271,32 @@ func Open(ctx context.Context, config Config) (*Database, error) {
 		return nil, err
 	}
 	config.Passphrase, config.EncryptionKey = "", nil // The Database outlives the caller's need for them.
-	d := &Database{Key: key, config: config, lock: lock, failed: make(chan struct{})}
-	if d.file, err = migrateAndOpenFile(ctx, &config, key); err != nil {
-		return nil, errors.Join(config.addRecoveryAdvice(err), lock.Close())
+	return &Database{Key: key, config: config, lock: lock, failed: make(chan struct{})}, nil
+}
+
+// openTree gives d, from lockDirectory, its file. After an error d is closed.
+func (d *Database) openTree(ctx context.Context) (err error) {
+	d.file, err = migrateAndOpenFile(ctx, &d.config, d.Key)
+	if err != nil {
+		return errors.Join(d.config.addRecoveryAdvice(err), d.lock.Close())
 	}
 	if d.IsHost {
 		d.file.tree.UseWriteAheadLog()
 	}
-	if err := d.handleRollback(); err != nil {
-		return nil, errors.Join(config.addRecoveryAdvice(err), d.Close())
+	return nil
+}
+
+// openDirectory is openTree for a database that will be used.
+func (d *Database) openDirectory(ctx context.Context) error {
+	if err := d.openTree(ctx); err != nil {
+		return err
 	}
-	return d, nil
+	err := d.checkNotMoved()
+	if err == nil {
+		err = d.handleRollback()
+	}
+	if err != nil {
+		return errors.Join(d.config.addRecoveryAdvice(err), d.Close())
+	}
+	return nil
 }

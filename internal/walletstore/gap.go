@@ -56,7 +56,7 @@ func (d *Database) SetGap(gap Gap) error {
 	if err := d.checkWritable(); err != nil {
 		return err
 	}
-	record, err := d.config.readRollbackRecord()
+	record, err := d.readRollbackRecord()
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (d *Database) SetGap(gap Gap) error {
 		return err
 	}
 	record.Gap = gap
-	if err := d.config.writeRollbackRecord(record); err != nil {
+	if err := d.writeRollbackRecord(record); err != nil {
 		return err
 	}
 	d.gap.Store(&gap)
@@ -81,9 +81,12 @@ func (d *Database) setMayLackWallets(mayLackWallets bool) (err error) {
 	if !d.IsHost || mayLackWallets == d.MayLackWallets() {
 		return nil
 	}
-	if path := d.config.getPath(RestoredFileName); mayLackWallets {
+	switch path := d.config.getPath(RestoredFileName); {
+	case d.postgres != nil:
+		err = d.storeRestoredMark(mayLackWallets)
+	case mayLackWallets:
 		err = vfs.WriteFile(d.config.FS, path, nil)
-	} else {
+	default:
 		err = d.config.FS.Remove(path)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

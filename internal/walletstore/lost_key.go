@@ -117,7 +117,7 @@ func (d *Database) RefuseKeys(tags []treefile.Tag) error {
 	}
 	lostKeys := *d.lostKeys.Load()
 	tags = slices.DeleteFunc(tags, func(tag treefile.Tag) bool { return lostKeys[tag] })
-	if err := d.config.addLostKeys(tags); err != nil {
+	if err := d.addLostKeys(tags); err != nil {
 		return err
 	}
 	d.setLostKeys(append(d.listLostKeys(), tags...))

@@ -31,6 +31,9 @@ type rollbackRecord struct {
 	HadRestoredFile bool `json:"had_restored_file"`
 	// DatabaseID is that of the database when it was last opened.
 	DatabaseID vfs.FileID `json:"database_id"`
+	// LossTerm and SuspendsTokens exist only on PostgreSQL. LossTerm is the latest of package pgstore that has its gap.
+	LossTerm       int64 `json:"loss_term,omitempty"`
+	SuspendsTokens bool  `json:"suspends_tokens,omitempty"`
 	// isMissing means that the file does not exist. Every directory of the current format has it.
 	isMissing bool
 }
@@ -77,6 +80,11 @@ func (d *Database) handleRollback() error {
 	if err := d.detectCopy(&record); err != nil {
 		return err
 	}
+	return d.completeDueGap(record)
+}
+
+// completeDueGap reads the gap of record into d and, if it is due, begins it in every wallet.
+func (d *Database) completeDueGap(record rollbackRecord) error {
 	d.gap.Store(new(record.Gap))
 	if !record.IsRestoreDue {
 		return nil
@@ -86,7 +94,7 @@ func (d *Database) handleRollback() error {
 		return err
 	}
 	record.IsRestoreDue = false
-	return d.config.writeRollbackRecord(record)
+	return d.writeRollbackRecord(record)
 }
 
 // detectCopy stores the FileID of the database in record. If the database is a copy, it also makes a gap due.
@@ -141,21 +149,25 @@ func (c *Config) readRollbackRecord() (record rollbackRecord, err error) {
 }
 
 func (c *Config) writeRollbackRecord(record rollbackRecord) error {
-	text, _ := json.Marshal(record) // Its field types always encode.
-	return vfs.WriteFile(c.FS, c.getPath(rollbackFileName), append(text, '\n'))
+	return vfs.WriteFile(c.FS, c.getPath(rollbackFileName), record.encode())
+}
+
+func (r *rollbackRecord) encode() []byte {
+	text, _ := json.Marshal(r) // Its field types always encode.
+	return append(text, '\n')
 }
 
 // addLostKeys durably adds tags to the rollback record. The caller holds the directory's lock.
-func (c *Config) addLostKeys(tags []treefile.Tag) error {
+func (d *Database) addLostKeys(tags []treefile.Tag) error {
 	if len(tags) == 0 {
 		return nil
 	}
-	record, err := c.readRollbackRecord()
+	record, err := d.readRollbackRecord()
 	if err != nil {
 		return err
 	}
 	record.LostKeys = append(record.LostKeys, joinTags(tags)...)
-	return c.writeRollbackRecord(record)
+	return d.writeRollbackRecord(record)
 }
 
 // resetRollbackRecord durably prepares the record for a new database with gap. It keeps the lost keys, and adds tags.

@@ -85,12 +85,17 @@ func deriveFileKeys(seed *coin.Seed) *fileKeys {
 
 // buildIndexPrefix returns the start of the keys of the index rows of term. An operation's ID completes it.
 func (k *fileKeys) buildIndexPrefix(number walletNumber, term string) []byte {
+	return k.hashTerm(number, term)[:tablePrefixSize+termHashSize]
+}
+
+// hashTerm is buildIndexPrefix with the whole hash.
+func (k *fileKeys) hashTerm(number walletNumber, term string) []byte {
 	mac, _ := k.indexHashes.Get().(hash.Hash)
 	defer k.indexHashes.Put(mac)
 	mac.Reset()
 	prefix := slices.Grow(buildTablePrefix(number, tableIndex), max(len(term), sha256.Size))
 	mac.Write(append(prefix, term...))
-	return mac.Sum(prefix)[:tablePrefixSize+termHashSize]
+	return mac.Sum(prefix)
 }
 
 func (k *fileKeys) buildIndexKey(number walletNumber, term string, id uint64) []byte {
@@ -112,10 +117,14 @@ type transaction struct {
 }
 
 func (t transaction) putRow(key, plaintext []byte) error {
-	aead := t.keys.aead
+	return t.rows.Put(key, t.keys.sealRow(key, plaintext))
+}
+
+func (k *fileKeys) sealRow(key, plaintext []byte) []byte {
+	aead := k.aead
 	nonce := make([]byte, aead.NonceSize(), aead.NonceSize()+len(plaintext)+aead.Overhead())
 	_, _ = rand.Read(nonce) // crypto/rand.Read never returns an error.
-	return t.rows.Put(key, aead.Seal(nonce, nonce, plaintext, key))
+	return aead.Seal(nonce, nonce, plaintext, key)
 }
 
 // decodeRow passes the plaintext of value, the row at key or nil, to decode, which must read all of it.

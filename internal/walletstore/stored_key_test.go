@@ -160,7 +160,7 @@ func TestBackfillOfALostReleaseFreesNoLaterUseOfItsKey(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
 	config, stores := createHost(t, "alice", "bob")
 	storeOperation(t, stores[1], KindSend, "a", buildVersion(1, 1))
-	requireSuccess(t, config.addLostKeys([]treefile.Tag{buildReleaseTag(stores[1].computeKeyTag("a"))}))
+	requireSuccess(t, stores[1].database.addLostKeys([]treefile.Tag{buildReleaseTag(stores[1].computeKeyTag("a"))}))
 	earlierLog := readFile(t, config.getPath(commitLogName))
 	storeOperation(t, stores[1], KindSend, "b", buildVersion(2, 1))
 	requireSuccess(t, stores[1].database.Close(), os.WriteFile(config.getPath(commitLogName), earlierLog, 0o600))

@@ -31,7 +31,7 @@ func NewCommand() *cobra.Command {
 	addSection(group, "Setup and backup:", newInitCommand(), newPassphraseCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand())
 	addSection(group, "After a restore or a move:",
 		newGapCommand(), newAcknowledgeGapCommand(), newConfirmMoveCommand())
-	addSection(group, "Applications:", newServeCommand(), newCloseAccountCommand())
+	addSection(group, "Applications:", newServeCommand(), newMoveToDatabaseCommand(), newCloseAccountCommand())
 	addClosedAccountFlags(group)
 	return group
 }

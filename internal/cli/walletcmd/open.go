@@ -33,6 +33,8 @@ var exitCodes = []struct {
 }{
 	{wallet.ErrStorage, cli.ExitFailure},
 	{wallet.ErrInvalidRequest, cli.ExitUsage},
+	{wallet.ErrInDatabase, cli.ExitUsage},
+	{wallet.ErrDatabaseConfig, cli.ExitUsage},
 	{wallet.ErrNotEmpty, cli.ExitUsage},
 	{wallet.ErrOtherGap, cli.ExitUsage},
 	{wallet.ErrRestoredCoins, cli.ExitRestoredCoins},

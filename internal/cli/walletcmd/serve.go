@@ -3,6 +3,7 @@ package walletcmd
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -42,7 +43,10 @@ Each request needs the header 'Authorization: Bearer TOKEN', with the token from
 the token file. GET /openapi.yaml describes the routes.
 
 In a directory from 'wallet init --hosted', that token is the administrator's. It creates
-wallets, each with a token of its own and with its routes under /wallets/ID.`,
+wallets, each with a token of its own and with its routes under /wallets/ID.
+
+After 'wallet move-to-database', pass --database. Of several daemons on one database, each with
+its own directory, one serves and the others stand by. GET /readyz shows which.`,
 		Example: "  lodestone wallet serve --dir payer\n" +
 			"  lodestone wallet serve --listen 0.0.0.0:7480 --allow-host wallet.example.net --tls-cert cert.pem --tls-key key.pem",
 		Args: cobra.NoArgs,
@@ -54,6 +58,11 @@ wallets, each with a token of its own and with its routes under /wallets/ID.`,
 			slog.SetDefault(flags.options.Logger) // Package wallet logs what it does with a replaced fleet file.
 			flags.options.UpdateMemoryLimit = updateMemoryLimit
 			updateMemoryLimit()
+			if database, err := readDatabaseFlags(command); err != nil {
+				return err
+			} else if database.URL != "" {
+				return flags.serveDatabase(command, database)
+			}
 			return useWalletOrHost(command, func(opened walletOrHost, passphrase string) error {
 				flags.options.Passphrase = passphrase
 				return flags.serveDirectory(command, opened)
@@ -75,6 +84,9 @@ wallets, each with a token of its own and with its routes under /wallets/ID.`,
 		command.Flags().StringVar(path, scope+"-token-file", "", usage)
 	}
 	addWebhookFlags(command)
+	addDatabaseFlags(command)
+	command.Flags().Duration(databaseLeaseFlag, wallet.DefaultLease,
+		"time for which the daemon serves without reaching the database, and a standby waits after its loss")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
 }
@@ -106,18 +118,7 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 	if err != nil {
 		return err
 	}
-	assignNewFiles := trackNewFiles(directory)
-	f.options.Directory = directory
-	f.files.Token = cmp.Or(f.files.Token, filepath.Join(directory, tokenFileName))
-	f.files.MetricsToken = cmp.Or(f.files.MetricsToken, filepath.Join(directory, metricsTokenFileName))
-	f.files.BackupToken = cmp.Or(f.files.BackupToken, filepath.Join(directory, backupTokenFileName))
-	if f.options.Credentials, err = walletapi.LoadCredentials(f.files); err != nil {
-		return err
-	}
-	f.options.Webhook, err = createWebhookSender(command)
-	if err != nil {
-		return err
-	}
+	f.setDefaultPaths(directory)
 	host, isHost := opened.(*wallet.Host)
 	var tokens *walletapi.TokenStore
 	if isHost {
@@ -126,27 +127,17 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 		}
 		defer tokens.Close()
 	}
-	listener, err := net.Listen("tcp", f.address)
+	listener, err := f.listen(command)
 	if err != nil {
-		return fmt.Errorf("%w; choose another address with --listen", err)
-	}
-	defer listener.Close()
-	if f.options.Control, err = walletapi.ListenOnControlSocket(directory); err != nil {
-		f.options.Logger.Warn("no control socket, so 'wallet backup' cannot reach this daemon; use POST /v1/backup, or a shorter --dir", "error", err)
-	} else {
-		defer f.options.Control.Close()
-	}
-	if err := assignNewFiles(); err != nil {
 		return err
 	}
-	url := "http://" + listener.Addr().String()
-	if f.files.Certificate != "" {
-		url = "https://" + listener.Addr().String()
-	}
-	err = cli.PrintResult(command, map[string]string{"url": url, "token_file": f.files.Token}, func(text *bytes.Buffer) {
-		fmt.Fprintf(text, "Serving %s on %s; the bearer token is in %s.\n", directory, url, f.files.Token)
-	})
+	defer listener.Close()
+	closeControlSocket, err := f.openControlSocket()
 	if err != nil {
+		return err
+	}
+	defer closeControlSocket()
+	if err := f.printAddress(command, listener); err != nil {
 		return err
 	}
 	if isHost {
@@ -154,4 +145,55 @@ func (f *serveFlags) serveDirectory(command *cobra.Command, opened walletOrHost)
 		return walletapi.ServeHost(command.Context(), listener, host, tokens, f.options)
 	}
 	return walletapi.Serve(command.Context(), listener, opened.(*wallet.Wallet), f.options)
+}
+
+func (f *serveFlags) setDefaultPaths(directory string) {
+	f.options.Directory = directory
+	f.files.Token = cmp.Or(f.files.Token, filepath.Join(directory, tokenFileName))
+	f.files.MetricsToken = cmp.Or(f.files.MetricsToken, filepath.Join(directory, metricsTokenFileName))
+	f.files.BackupToken = cmp.Or(f.files.BackupToken, filepath.Join(directory, backupTokenFileName))
+}
+
+// listen loads the credentials and the webhook, and opens the socket of --listen.
+func (f *serveFlags) listen(command *cobra.Command) (listener net.Listener, err error) {
+	assignNewFiles := trackNewFiles(f.options.Directory)
+	f.options.Credentials, err = walletapi.LoadCredentials(f.files)
+	if err := cmp.Or(err, assignNewFiles()); err != nil {
+		return nil, err
+	}
+	f.options.Webhook, err = createWebhookSender(command)
+	if err != nil {
+		return nil, err
+	}
+	listener, err = net.Listen("tcp", f.address)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	return listener, nil
+}
+
+// openControlSocket sets f.options.Control, or logs why it cannot. The caller holds the directory's lock.
+func (f *serveFlags) openControlSocket() (closeSocket func(), err error) {
+	assignNewFiles := trackNewFiles(f.options.Directory)
+	control, err := walletapi.ListenOnControlSocket(f.options.Directory)
+	f.options.Control = control
+	if err != nil {
+		f.options.Logger.Warn("no control socket, so 'wallet backup' cannot reach this daemon; "+
+			"use POST /v1/backup, or a shorter --dir", "error", err)
+		return func() {}, nil
+	}
+	if err := assignNewFiles(); err != nil {
+		return nil, errors.Join(err, control.Close())
+	}
+	return func() { _ = control.Close() }, nil // The server has usually closed it.
+}
+
+func (f *serveFlags) printAddress(command *cobra.Command, listener net.Listener) error {
+	url := "http://" + listener.Addr().String()
+	if f.files.Certificate != "" {
+		url = "https://" + listener.Addr().String()
+	}
+	return cli.PrintResult(command, map[string]string{"url": url, "token_file": f.files.Token}, func(text *bytes.Buffer) {
+		fmt.Fprintf(text, "Serving %s on %s; the bearer token is in %s.\n", f.options.Directory, url, f.files.Token)
+	})
 }

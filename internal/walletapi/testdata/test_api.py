@@ -401,7 +401,7 @@ class ApiTest(unittest.TestCase):
         for path, method in routes:
             for prefix in "", "/wallets/alice2", "/wallets/missing", "/wallets/alice%2F..%2Falice2":
                 url = prefix + path.replace("{id}", "1").replace("{wallet}", "alice")
-                if url != "/healthz":
+                if url not in ("/healthz", "/readyz"):
                     self.require_error(host.request(method.upper(), url, headers={"Authorization": f"Bearer {alice.token}"}), 401, "unauthorized")
         self.require_error(host.request("POST", "/v1/wallets", {"id": "x"}, {"Authorization": f"Bearer {alice.token}"}), 401, "unauthorized")
         self.require_error(alice.post("/v1/backup"), 401, "unauthorized")

@@ -1,0 +1,31 @@
+// Package pgstore keeps the rows of one host in PostgreSQL, as a rowstore.Store, and lets one process at a time use
+// them. Start with [Stage] and [Activate], and then [Acquire]. It stores keys and values as it gets them.
+//
+// # Tables
+//
+// They are in the first schema of the connection's search_path.
+//
+//   - lodestone_rows: The keys and values.
+//   - lodestone_terms: One row for each time that a process has acquired the store. It has a random ID, the server's
+//     timeline at its start, and the commit count and sequence of the last commit in it.
+//   - lodestone_host: One row, with the format version (1), a value that identifies the host's key, the current term,
+//     its lease, and the latest term that has lost commits.
+//
+// # Fencing
+//
+// A commit is one statement, which changes nothing unless its term has not ended and has the expected commit count.
+// A takeover ends that term in the same row, so safety of writes depends on no clock.
+//
+// Reads come from a cache, and need the lease. The holder counts it from the moment at which it sent its last
+// successful renewal. A standby counts a tenth longer, from the moment at which it first saw that renewal. They
+// compare no clocks. A Store whose lease has expired, or one of whose commits has failed, is unusable for good.
+//
+// # Lost commits
+//
+// Each process keeps its position, the highest commit that it has made or seen, in a file of its own. A process whose
+// position the database lacks records a loss, which also ends the lease. After a change of the timeline, only the
+// holder of the last term knows that no commit is missing. Any other process waits for it, and then records a loss.
+//
+// The position file is a JSON object of version 1: term, term_id and commit_count, and is_final if this process held
+// that term and has made its last commit in it.
+package pgstore

@@ -1,0 +1,107 @@
+package pgstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// renewalsPerLease is high, so that nearly all of a lease is left for a slow renewal.
+const renewalsPerLease = 10
+
+// renewLease also fails if the server lacks a commit of this term, or if a standby has recorded a loss.
+const renewLease = `
+	UPDATE lodestone_host SET renewal_count = renewal_count + 1, lease_ms = $4
+	WHERE term = $1 AND loss_term < term
+		AND EXISTS (SELECT FROM lodestone_terms WHERE term = $1 AND id = $2 AND commit_count >= $3)
+	RETURNING true`
+
+var errTermEnded = errors.New("another daemon has taken over, or the database has lost commits")
+
+// term is a row of lodestone_terms, as it began.
+type term struct {
+	number, id, commitCount, lossTerm int64
+	sequence                          uint64
+	// startTime precedes the statement that began the term.
+	startTime time.Time
+}
+
+func isNoRows(err error) bool { return errors.Is(err, pgx.ErrNoRows) }
+
+// Err returns nil while s holds the lease, and from then on an error that wraps rowstore.ErrUnavailable.
+// It does no I/O.
+func (s *Store) Err() error {
+	// The monotonic clock stops while the machine is suspended, and the wall clock can be set back.
+	if now, expiry := time.Now(), *s.leaseExpiry.Load(); now.After(expiry) || now.Round(0).After(expiry) {
+		s.fail(s.describeExpiry())
+	}
+	select {
+	case <-s.context.Done():
+		return context.Cause(s.context)
+	default:
+		return nil
+	}
+}
+
+func (s *Store) describeExpiry() error {
+	return fmt.Errorf("the lease was not renewed within %v", s.config.Lease)
+}
+
+// Failed returns a channel that is closed when Err begins to return an error.
+func (s *Store) Failed() <-chan struct{} { return s.context.Done() }
+
+// fail makes s unusable, ends its waits, and returns the first cause.
+func (s *Store) fail(cause error) error {
+	s.cancel(wrapUnavailable(cause))
+	return context.Cause(s.context)
+}
+
+// keepLease renews the lease until s fails or is closed.
+func (s *Store) keepLease() {
+	for {
+		sendTime := time.Now()
+		if err := s.renewLease(s.config.Lease); err != nil {
+			_ = s.fail(err)
+			return
+		}
+		s.leaseExpiry.Store(new(sendTime.Add(s.config.Lease)))
+		select {
+		case <-s.context.Done():
+			return
+		case <-time.After(s.config.Lease / renewalsPerLease):
+		}
+	}
+}
+
+// renewLease stores the time for which a standby must wait. Close does not interrupt it, since it needs the session.
+func (s *Store) renewLease(lease time.Duration) error {
+	ctx, cancel := context.WithDeadline(s.leaseContext, *s.leaseExpiry.Load())
+	defer cancel()
+	commitCount := s.head.Load().commitCount
+	err := s.leaseSession.QueryRow(ctx, renewLease, s.term.number, s.term.id, commitCount, lease.Milliseconds()).Scan(nil)
+	if isNoRows(err) {
+		return errTermEnded
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		return s.describeExpiry()
+	}
+	return s.leaseSession.checkCommit(err)
+}
+
+// keepPosition writes the position file until s fails or is closed. A slow disk thus delays no commit or renewal.
+func (s *Store) keepPosition() {
+	for {
+		select {
+		case <-s.context.Done():
+			return
+		case <-time.After(positionInterval):
+			s.positionFile.writeIfDue(s.getPosition(false))
+		}
+	}
+}
+
+func (s *Store) getPosition(isFinal bool) position {
+	return position{s.term.number, s.term.id, s.head.Load().commitCount, isFinal}
+}

@@ -1,0 +1,153 @@
+package pgstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+const (
+	// The pages of a scan grow from minPageRows to maxPageRows. The first holds all of a small wallet.
+	minPageRows = 64
+	maxPageRows = 4096
+	// maxCachedPageRows keeps a long scan from replacing the cache.
+	maxCachedPageRows = 256
+	// pageSizePerRow bounds the bytes of a page's values before its last one.
+	pageSizePerRow = 2 << 10
+)
+
+// selectPage returns the commit count with each row, or once without a row, and nothing if the term has ended.
+// The values beyond the size limit are null, and the server does not read them.
+const selectPage = `
+	SELECT commit_count, key, value FROM lodestone_terms LEFT JOIN (
+		SELECT key, CASE WHEN sum(length(value)) OVER earlier_rows - length(value) < $6 THEN value END AS value
+		FROM lodestone_rows WHERE key >= $3 AND key < $4
+		WINDOW earlier_rows AS (ORDER BY key %[1]s ROWS UNBOUNDED PRECEDING) ORDER BY key %[1]s LIMIT $5
+	) page ON true WHERE term = $1 AND id = $2 AND NOT is_ended`
+
+var selectFirstPage, selectLastPage = fmt.Sprintf(selectPage, "ASC"), fmt.Sprintf(selectPage, "DESC")
+
+// pageRequest asks for the rows at the start of a range or, with isDescending, at its end.
+type pageRequest struct {
+	keyRange
+	isDescending bool
+	rowLimit     int
+}
+
+// readPage returns, as of base, the rows of a part of the range of request, which must not be empty.
+func (s *Store) readPage(base *version, request pageRequest) (result page, err error) {
+	prefix := request.start[:partitionSize:partitionSize]
+	whole := keyRange{prefix, append(prefix, 0xff)}
+	partition, isNew := s.cache.usePartition(prefix)
+	if isNew {
+		if _, err := s.loadPage(base, partition, pageRequest{keyRange: whole, rowLimit: minPageRows}); err != nil {
+			return page{}, err
+		}
+	}
+	result = partition.readPage(request)
+	if result.isEmpty() && request.rowLimit > maxCachedPageRows {
+		result, _, err = s.fetchPage(base, request)
+	} else if result.isEmpty() {
+		extended := request
+		if request.isDescending {
+			extended.start = whole.start
+		} else {
+			extended.end = slices.MaxFunc([][]byte{request.end, whole.end}, slices.Compare)
+		}
+		result, err = s.loadPage(base, partition, extended)
+		result = result.intersect(request.keyRange)
+	}
+	result.rows = base.revertPage(result)
+	return result, err
+}
+
+func (p *cachedPartition) readPage(request pageRequest) page {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	if request.isDescending {
+		return p.readLastPage(request.keyRange, request.rowLimit)
+	}
+	return p.readFirstPage(request.keyRange, request.rowLimit)
+}
+
+// loadPage is fetchPage that caches the page, unless it is outdated.
+func (s *Store) loadPage(base *version, partition *cachedPartition, request pageRequest) (page, error) {
+	result, read, err := s.fetchPage(base, request)
+	if err != nil {
+		return page{}, err
+	}
+	// A commit is linked before it changes the cache, so it is either seen here or applied after this.
+	s.cache.changePartition(partition, func() {
+		if !read.isChangedLater(result.keyRange) {
+			partition.putPage(result)
+		}
+	})
+	return result, nil
+}
+
+// fetchPage returns a page from the server, and the version that it shows: base or a linked successor.
+func (s *Store) fetchPage(base *version, request pageRequest) (page, *version, error) {
+	result, commitCount, err := s.queryPage(request)
+	if err != nil {
+		return page{}, nil, err
+	}
+	if commitCount < base.commitCount {
+		return page{}, nil, s.fail(errTermEnded)
+	}
+	// The server can show a commit before its reply has reached the writer.
+	read := base
+	for read.commitCount < commitCount {
+		select {
+		case <-read.hasNext:
+			read = read.next.Load()
+		case <-s.Failed():
+			return page{}, nil, s.Err()
+		}
+	}
+	return result, read, nil
+}
+
+// queryPage returns a page and the commit that it shows. Without the term of s, that is -1.
+func (s *Store) queryPage(request pageRequest) (result page, commitCount int64, err error) {
+	ctx, cancel := context.WithTimeout(s.context, queryTimeout)
+	defer cancel()
+	query := selectFirstPage
+	if request.isDescending {
+		query = selectLastPage
+	}
+	rows, _ := s.readers.Query(ctx, query, s.term.number, s.term.id, request.start, request.end, request.rowLimit,
+		request.rowLimit*pageSizePerRow) // rows.Err returns the error.
+	defer rows.Close()
+	var row Row
+	commitCount = -1
+	for rows.Next() && rows.Scan(&commitCount, &row.Key, &row.Value) == nil && row.Key != nil {
+		result.rows = append(result.rows, row)
+	}
+	rows.Close()
+	if err := rows.Err(); err != nil {
+		return page{}, 0, wrapUnavailable(err)
+	}
+	return buildPage(request, result.rows), commitCount, nil
+}
+
+// buildPage returns the page that rows, a result of selectPage in any order, show completely.
+func buildPage(request pageRequest, rows []Row) page {
+	slices.SortFunc(rows, func(a, b Row) int { return compareRowKey(a, b.Key) })
+	if request.isDescending {
+		slices.Reverse(rows)
+	}
+	result := page{request.keyRange, rows}
+	count := slices.IndexFunc(rows, func(row Row) bool { return row.Value == nil })
+	if count < 0 && len(rows) == request.rowLimit {
+		count = len(rows) - 1
+	}
+	if count >= 0 && request.isDescending {
+		result.start, result.rows = buildNextKey(rows[count].Key), rows[:count]
+	} else if count >= 0 {
+		result.end, result.rows = rows[count].Key, rows[:count]
+	}
+	if request.isDescending {
+		slices.Reverse(result.rows)
+	}
+	return result
+}

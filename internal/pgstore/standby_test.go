@@ -1,0 +1,132 @@
+//go:build unix
+
+package pgstore
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"example.com/lodestone/internal/rowstore"
+	"example.com/lodestone/internal/testenv"
+)
+
+func requireLossTerm(t *testing.T, s *Store, expected int64) {
+	t.Helper()
+	if s.GetLossTerm() != expected {
+		t.Fatalf("loss term in term %d = %d, expected %d", s.term.number, s.GetLossTerm(), expected)
+	}
+}
+
+// pollOnce runs one poll of the standby of config, which must not acquire the lease, and stores its position.
+func pollOnce(t *testing.T, config Config) {
+	t.Helper()
+	file, err := config.readPositionFile()
+	requireNoError(t, err)
+	s := &standby{config: &config, file: file, position: file.stored, attemptedTermIDs: map[int64]bool{}}
+	begun, err := s.poll(t.Context())
+	s.session.close()
+	if begun != nil || err != nil {
+		t.Fatalf("poll = %+v, %v, expected nil", begun, err)
+	}
+	requireNoError(t, file.write(s.position))
+}
+
+// restoreEarlierCommit does to the current term what a disk snapshot of the server would. It keeps the timeline.
+func restoreEarlierCommit(server *testenv.Postgres) {
+	server.Execute("UPDATE lodestone_terms SET commit_count = commit_count - 1 WHERE NOT is_ended")
+}
+
+func TestLastHolderVerifiesThePromotionOfASynchronousReplica(t *testing.T) {
+	server, config := createStore(t)
+	replica := server.StartReplica(true)
+	config.URL = server.GetURL(replica)
+	s := acquireStore(t, config)
+	requireNoError(t, errors.Join(putValue(s, "part-a", "1"), s.Close()))
+	server.Crash()
+	replica.Promote()
+	pollOnce(t, buildConfig(t, config.URL)) // Although the lease is free.
+	s = acquireStore(t, config)
+	requireValue(t, s, "part-a", "1")
+	requireLossTerm(t, s, 0)
+}
+
+func TestTimelineWithoutItsLastHolderIsALoss(t *testing.T) {
+	changes := map[string]func(server *testenv.Postgres) (url string){
+		"promotion": func(server *testenv.Postgres) string {
+			replica := server.StartReplica(false)
+			server.Crash()
+			replica.Promote()
+			return replica.GetURL()
+		},
+		"restored dump": func(server *testenv.Postgres) string {
+			server.RunProgram("pg_dump", "--format", "custom", "--file", "dump", "lodestone")
+			server.RunProgram("pg_restore", "--clean", "--dbname", "lodestone", "dump")
+			return server.GetURL()
+		},
+	}
+	for name, changeTimeline := range changes {
+		t.Run(name, func(t *testing.T) {
+			server, config := createStore(t)
+			s := acquireStore(t, config)
+			requireNoError(t, errors.Join(putValue(s, "part-a", "1"), s.Close()))
+			other := buildConfig(t, changeTimeline(server))
+			other.Lease = MinLease
+			requireLossTerm(t, acquireStore(t, other), s.term.number)
+		})
+	}
+}
+
+func TestPromotionOfALaggingReplicaIsOneLoss(t *testing.T) {
+	server, config := createStore(t)
+	s := acquireStore(t, config)
+	requireNoError(t, errors.Join(putValue(s, "part-a", "1"), s.Close()))
+	replica, sharedTerm := server.StartReplica(false), s.term.number
+	replica.Crash()
+	config.URL = server.GetURL(replica)
+	s = acquireStore(t, config)
+	requireNoError(t, putValue(s, "part-a", "2"))
+	witness := buildConfig(t, config.URL)
+	pollOnce(t, witness)
+	requireNoError(t, s.Close())
+	server.Crash()
+	replica.Start()
+	replica.Promote()
+	s = acquireStore(t, config)
+	requireValue(t, s, "part-a", "1")
+	requireLossTerm(t, s, sharedTerm)
+	requireNoError(t, s.Close())
+	requireLossTerm(t, acquireStore(t, witness), sharedTerm)
+}
+
+func TestEachDaemonNoticesALowerCommit(t *testing.T) {
+	server, config := createStore(t)
+	s := acquireStore(t, config)
+	requireNoError(t, putValue(s, "part-a", "1"))
+	restoreEarlierCommit(server)
+	requireError(t, putValue(s, "part-a", "2"), rowstore.ErrUnavailable)
+	requireNoError(t, s.Close())
+	s = acquireStore(t, config)
+	requireLossTerm(t, s, s.term.number-1)
+
+	// Only the standby knows the lost commit, and it returns after a new daemon has taken over.
+	witness := buildConfig(t, server.GetURL())
+	requireNoError(t, putValue(s, "part-a", "3"))
+	pollOnce(t, witness)
+	requireNoError(t, s.Close())
+	restoreEarlierCommit(server)
+	unaware := buildConfig(t, server.GetURL())
+	s = acquireStore(t, unaware)
+	requireLossTerm(t, s, s.term.number-2)
+	waitForRenewal(server)
+	pollOnce(t, witness)
+	renewal, err := unaware.openSession(t.Context())
+	requireNoError(t, err)
+	defer renewal.close()
+	err = renewal.QueryRow(context.Background(), renewLease, s.term.number, s.term.id, 0, 1).Scan(nil)
+	if !isNoRows(err) {
+		t.Fatalf("error of a renewal after the loss = %v, expected no row", err)
+	}
+	requireNoError(t, s.Close())
+	requireLossTerm(t, acquireStore(t, unaware), s.term.number)
+}
