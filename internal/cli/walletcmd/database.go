@@ -106,6 +106,18 @@ func runMoveToDatabase(command *cobra.Command, _ []string) error {
 	})
 }
 
+// warnOfMissingSecrets names the files that the daemon is about to create, since another daemon's would differ.
+func (f *serveFlags) warnOfMissingSecrets(command *cobra.Command) {
+	for _, path := range []string{
+		f.files.MetricsToken, f.files.BackupToken, f.files.ReadToken, f.files.ReceiveToken, f.files.SendToken,
+		getString(command, webhookSecretFlag),
+	} {
+		if _, err := os.Stat(path); path != "" && errors.Is(err, fs.ErrNotExist) {
+			f.options.Logger.Warn("creating a new secret; copy this file to the other daemons of the host", "path", path)
+		}
+	}
+}
+
 // serveDatabase serves the host in database, or stands by while another daemon does.
 func (f *serveFlags) serveDatabase(command *cobra.Command, database wallet.DatabaseOptions) error {
 	directory, err := getDirectory(command)
@@ -117,6 +129,7 @@ func (f *serveFlags) serveDatabase(command *cobra.Command, database wallet.Datab
 		return buildUsageError("%s is missing; every daemon of a host needs the same token files, "+
 			"so copy them from the directory of 'wallet move-to-database'", f.files.Token)
 	}
+	f.warnOfMissingSecrets(command)
 	options := wallet.Options{Database: database}
 	options.Passphrase, err = runWithPassphrase(command, func(passphrase string) error {
 		return walletstore.CheckHostPassphrase(directory, passphrase)
