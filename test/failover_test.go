@@ -364,6 +364,11 @@ func TestMoveToDatabaseIsSafeToKill(t *testing.T) {
 	f.runCommand(cli.ExitOK, h.buildMoveArguments()...)
 	f.runCommand(cli.ExitUsage, "wallet", "balance", "--dir", h.directory)
 
+	passphrasePath := filepath.Join(t.TempDir(), "passphrase")
+	requireNoError(t, os.WriteFile(passphrasePath, []byte("new passphrase"), 0o600))
+	f.runCommand(cli.ExitOK, "wallet", "passphrase", "--dir", h.directory, "--new-passphrase-file", passphrasePath)
+	f.runCommand(cli.ExitPassphrase, serveDatabase...)
+	h.databaseFlags = append(flags, "--passphrase-file", passphrasePath)
 	h.startDaemon(h.createStandbyDirectory())
 	for key, expected := range map[string]hostResponse{"first": first, "second": second} {
 		if repeat := h.requireCode(alice.buildSend(key, 1), ""); !repeat.IsRepeat || repeat.Payment != expected.Payment {

@@ -10,7 +10,6 @@ import (
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/pgstore"
 	"example.com/lodestone/internal/rowstore"
-	"example.com/lodestone/internal/vfs"
 )
 
 // PositionFileName is the position file of package pgstore. It also marks the directory of a host on PostgreSQL.
@@ -156,10 +155,4 @@ func (d *Database) ResumeTokens(hasAllWallets bool) error {
 	}
 	d.suspendsTokens.Store(false)
 	return nil
-}
-
-// CheckHostPassphrase returns the error that Open would return for the key file of the host in directory.
-func CheckHostPassphrase(directory, passphrase string) error {
-	_, err := readKeyFile(&Config{FS: vfs.OS, Directory: directory, Passphrase: passphrase, IsHost: true})
-	return err
 }

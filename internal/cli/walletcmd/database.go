@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/fileowner"
 	"example.com/lodestone/internal/pgstore"
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/internal/walletstore"
@@ -106,6 +107,28 @@ func runMoveToDatabase(command *cobra.Command, _ []string) error {
 	})
 }
 
+func openHostKey(ctx context.Context, directory string, options wallet.Options) (*walletstore.HostKey, error) {
+	return walletstore.OpenHostKey(ctx, walletstore.Config{
+		FS: fileowner.Find(directory).NewFS(directory), Directory: directory,
+		Passphrase: options.Passphrase, KeyCache: options.KeyCache,
+	})
+}
+
+// keyOwner is a *wallet.Wallet, a *wallet.Host or a *walletstore.HostKey.
+type keyOwner interface {
+	SetPassphrase(passphrase string) error
+}
+
+// useKeyOwner is useWalletOrHost that opens only the key file of a host on PostgreSQL.
+func useKeyOwner(command *cobra.Command, use func(opened keyOwner, passphrase string) error) error {
+	if directory, _ := getDirectory(command); isHost(command) && walletstore.IsInDatabase(directory) {
+		return useOpened(command, openHostKey, func(key *walletstore.HostKey, passphrase string) error {
+			return use(key, passphrase)
+		})
+	}
+	return useWalletOrHost(command, func(opened walletOrHost, passphrase string) error { return use(opened, passphrase) })
+}
+
 // warnOfMissingSecrets names the files that the daemon is about to create, since another daemon's would differ.
 func (f *serveFlags) warnOfMissingSecrets(command *cobra.Command) {
 	for _, path := range []string{
@@ -130,14 +153,18 @@ func (f *serveFlags) serveDatabase(command *cobra.Command, database wallet.Datab
 			"so copy them from the directory of 'wallet move-to-database'", f.files.Token)
 	}
 	f.warnOfMissingSecrets(command)
-	options := wallet.Options{Database: database}
-	options.Passphrase, err = runWithPassphrase(command, func(passphrase string) error {
-		return walletstore.CheckHostPassphrase(directory, passphrase)
+	options := wallet.Options{Database: database, KeyCache: &wallet.KeyCache{}}
+	f.options.Passphrase, err = runWithPassphrase(command, func(passphrase string) error {
+		options.Passphrase = passphrase
+		key, err := openHostKey(command.Context(), directory, options)
+		if err != nil {
+			return err
+		}
+		return key.Close()
 	})
 	if err != nil {
 		return err
 	}
-	f.options.Passphrase = options.Passphrase
 	listener, err := f.listen(command)
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func newPassphraseCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: mapErrors(func(command *cobra.Command, _ []string) error {
 			isOpened := false
-			err := useWalletOrHost(command, func(opened walletOrHost, _ string) error {
+			err := useKeyOwner(command, func(opened keyOwner, _ string) error {
 				isOpened = true
 				passphrase, err := chooseChangedPassphrase(command, shouldRemove)
 				if err != nil {
@@ -48,11 +48,11 @@ func newPassphraseCommand() *cobra.Command {
 			newPath := getString(command, newPassphraseFileFlag)
 			if !isOpened && newPath != "" && (errors.Is(err, wallet.ErrWrongPassphrase) || errors.Is(err, wallet.ErrPassphraseRequired)) {
 				// newPath may be a pipe, which can be read only once.
-				change := func(opened walletOrHost, newPassphrase string) error {
+				change := func(opened keyOwner, newPassphrase string) error {
 					isOpened = true
 					return changePassphrase(command, opened, newPassphrase)
 				}
-				if rerunErr := cmp.Or(command.Flags().Set(passphraseFileFlag, newPath), useWalletOrHost(command, change)); isOpened || errors.Is(rerunErr, context.Canceled) {
+				if rerunErr := cmp.Or(command.Flags().Set(passphraseFileFlag, newPath), useKeyOwner(command, change)); isOpened || errors.Is(rerunErr, context.Canceled) {
 					return rerunErr
 				}
 			}
@@ -74,7 +74,7 @@ func chooseChangedPassphrase(command *cobra.Command, shouldRemove bool) (string,
 	return readNewPassphrase(command)
 }
 
-func changePassphrase(command *cobra.Command, opened walletOrHost, passphrase string) error {
+func changePassphrase(command *cobra.Command, opened keyOwner, passphrase string) error {
 	if err := opened.SetPassphrase(passphrase); err != nil {
 		return err
 	}
