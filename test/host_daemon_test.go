@@ -24,9 +24,6 @@ import (
 	"example.com/lodestone/internal/testenv"
 )
 
-// attemptTimeout is how long a client waits for a daemon, which may be paused, before it tries another.
-const attemptTimeout = 3 * time.Second
-
 // hostDaemon is a process of 'wallet serve'.
 type hostDaemon struct {
 	directory, url string
@@ -41,6 +38,8 @@ type testHost struct {
 	databaseFlags      []string
 	administratorToken string
 	client             *http.Client
+	// attemptTimeout is how long the client waits for a daemon, which may be paused, before it tries another.
+	attemptTimeout time.Duration
 
 	mutex   sync.Mutex
 	daemons []*hostDaemon
@@ -77,6 +76,7 @@ type storedOperation struct {
 func (f *testFleet) createHost() *testHost {
 	transport := &http.Transport{MaxIdleConnsPerHost: 1024}
 	h := &testHost{f: f, directory: f.t.TempDir(), client: &http.Client{Transport: transport}}
+	h.attemptTimeout = 3 * time.Second
 	f.t.Cleanup(transport.CloseIdleConnections)
 	f.runCommand(cli.ExitOK, "wallet", "init", "--hosted", "--dir", h.directory, "--fleet", f.GetFleetPath())
 	return h
@@ -195,7 +195,7 @@ func (h *testHost) sendOnce(ctx context.Context, d *hostDaemon, request hostRequ
 func (h *testHost) sendRequest(request hostRequest) (hostResponse, error) {
 	for deadline := time.Now().Add(longTimeout); ; time.Sleep(20 * time.Millisecond) {
 		daemons, index := h.listDaemons(), h.preferredIndex.Load()
-		ctx, cancel := context.WithTimeout(h.f.t.Context(), attemptTimeout)
+		ctx, cancel := context.WithTimeout(h.f.t.Context(), h.attemptTimeout)
 		response, err := h.sendOnce(ctx, daemons[index%int64(len(daemons))], request)
 		cancel()
 		if err == nil && (response.status != http.StatusServiceUnavailable || response.Code == "tokens_suspended") {
@@ -238,7 +238,7 @@ func (h *testHost) waitForActiveDaemon(candidates ...*hostDaemon) (active *hostD
 	h.f.t.Helper()
 	waitUntil(h.f.t, func() error {
 		for _, active = range candidates {
-			response, err := h.sendOnce(h.f.newContext(attemptTimeout), active, hostRequest{line: "GET /readyz"})
+			response, err := h.sendOnce(h.f.newContext(h.attemptTimeout), active, hostRequest{line: "GET /readyz"})
 			if err == nil && response.status == http.StatusOK {
 				return nil
 			}

@@ -194,6 +194,9 @@ func (p *Postgres) readLogEnd() []byte {
 	return log[max(0, len(log)-4000):]
 }
 
+// GetProcessID returns the ID of the parent of the running server's processes.
+func (p *Postgres) GetProcessID() int { return p.process.Pid }
+
 // Crash ends the server without a checkpoint, and without sending anything more to a replica.
 func (p *Postgres) Crash() {
 	if p.process != nil {
