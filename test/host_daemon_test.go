@@ -61,6 +61,7 @@ type hostResponse struct {
 	IsRepeat        bool              `json:"is_repeat"`
 	Saved           int               `json:"saved"`
 	Owned           int               `json:"owned"`
+	Sent            int               `json:"sent"`
 	RestoreID       string            `json:"restore_id"`
 	IsOpen          bool              `json:"is_open"`
 	TokensSuspended bool              `json:"tokens_suspended"`

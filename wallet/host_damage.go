@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"fmt"
 	"context"
 	"log/slog"
 	"slices"
@@ -91,4 +92,17 @@ func (h *Host) replaceIfDamaged(id string) (number uint32, isReplaced bool, err 
 	// The replacement has a new number, and so none of the scheduled checks of its sent coins.
 	h.claimWatchers[claim.KindSent].addTask(claim.Task{Account: replacement.GetNumber()})
 	return replacement.GetNumber(), true, nil
+}
+
+// OpenDamagedHost opens read-only a host for which [OpenHost] may return [ErrCorrupt], for a backup with SkipDamaged.
+// If its write-ahead log has lost a commit, the result is the host before that commit. The backup then refuses the
+// idempotency keys of the later sends and mints, unless wallet.db.commits is lost too.
+func OpenDamagedHost(ctx context.Context, directory string, options Options) (*Host, error) {
+	config := buildHostConfig(directory, options)
+	config.IsReadOnly, config.SkipsLostCommit = true, true
+	h, err := openHost(ctx, config)
+	if err != nil {
+		return nil, fmt.Errorf("open host: %w", err)
+	}
+	return h, nil
 }

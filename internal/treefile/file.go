@@ -18,6 +18,8 @@ var (
 	ErrDamaged = errors.New("damaged database")
 	// ErrNoMetaPage is ErrDamaged for a file without an intact meta page, which may also have another format.
 	ErrNoMetaPage = fmt.Errorf("%w: both meta pages fail their checksums", ErrDamaged)
+	// ErrLostCommit is ErrDamaged for a write-ahead log that lacks an acknowledged record.
+	ErrLostCommit = fmt.Errorf("%w: the write-ahead log has lost a commit", ErrDamaged)
 	// ErrClosed means that Close was called.
 	ErrClosed = errors.New("the database is closed")
 )
@@ -26,9 +28,11 @@ var (
 type File struct {
 	file vfs.File
 	// lock excludes a process that reaches the file through a link in another directory.
-	lock  io.Closer
-	path  string
-	cache atomic.Pointer[pageCache]
+	lock io.Closer
+	path string
+	// skipsLostCommit is set by OpenBeforeLostCommit.
+	skipsLostCommit bool
+	cache           atomic.Pointer[pageCache]
 	// orphansByBranch maps the reference of a damaged branch to its orphanIndex.
 	orphansByBranch sync.Map
 	// transactions counts those that are running.
@@ -122,10 +126,21 @@ func (f *File) buildTree(firstPage uint64, partitionSize int, fill func(*File) e
 // Open locks and opens the existing database at path. The errors to expect
 // are [ErrDamaged] and [vfs.ErrLocked]; none changes the file.
 func Open(fileSystem vfs.FS, path string) (*File, error) {
+	return openExisting(fileSystem, path, false)
+}
+
+// OpenBeforeLostCommit is Open that ends the write-ahead log at a record for which Open returns [ErrLostCommit].
+// The later records stay in the file and could follow a new one, so fileSystem must be one of [vfs.NewOverlay].
+func OpenBeforeLostCommit(fileSystem vfs.FS, path string) (*File, error) {
+	return openExisting(fileSystem, path, true)
+}
+
+func openExisting(fileSystem vfs.FS, path string, skipsLostCommit bool) (*File, error) {
 	f, err := openLocked(fileSystem, path)
 	if err != nil {
 		return nil, err
 	}
+	f.skipsLostCommit = skipsLostCommit
 	if err := f.loadLastCommit(); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}

@@ -3,6 +3,7 @@ package treefile
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -248,6 +249,8 @@ func (f *File) replayLog() (repairs []pageRepair, err error) {
 		record, recordRepairs, err := f.readRecord(log, head.position)
 		if err != nil {
 			return nil, err
+		} else if record == nil && f.skipsLostCommit {
+			return repairs, nil
 		} else if record == nil {
 			erasures, err := f.checkLogEnd(log, head.position)
 			return append(repairs, erasures...), err
@@ -264,7 +267,7 @@ func (f *File) replayLog() (repairs []pageRepair, err error) {
 	}
 }
 
-// checkLogEnd returns ErrDamaged if a record follows the unreadable one at end, which was then acknowledged.
+// checkLogEnd returns ErrLostCommit if a record follows the unreadable one at end, which was then acknowledged.
 // Otherwise it returns the erasure of an interrupted record, which a second interrupted append could make readable.
 func (f *File) checkLogEnd(log *logExtent, end uint64) (erasures []pageRepair, err error) {
 	for position := end; position < min(end+lookAheadSlotCount, log.Start+uint64(log.SlotCount)); position++ {
@@ -273,7 +276,7 @@ func (f *File) checkLogEnd(log *logExtent, end uint64) (erasures []pageRepair, e
 		case err != nil:
 			return nil, err
 		case page != nil && header.recordPosition > end:
-			return nil, describeDamage(f.path, "both copies of a page of record %d of the write-ahead log are lost", end)
+			return nil, fmt.Errorf("%s: %w: both copies of a page of record %d are unreadable", f.path, ErrLostCommit, end)
 		case page != nil && position == end && header.pageCount > 0:
 			erasures = []pageRepair{{log.getSlotOffset(end), make([]byte, logSlotSize)}}
 		}

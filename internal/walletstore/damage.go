@@ -17,7 +17,7 @@ func (c *Config) addRecoveryAdvice(err error) error {
 	}
 	return fmt.Errorf("%w; the file was left as it is and the coins are not lost: restore a backup, or %s with %s, into a new directory "+
 		"that has copies of wallet.db.commits and any wallet.rollback; "+
-		"unless the root page or the write-ahead log is damaged, "+
+		"unless the root page is damaged, "+
 		"'lodestone wallet backup --skip-damaged' writes a backup with the readable history",
 		err, c.getKeyPath(), c.getPath(FleetFileName))
 }

@@ -66,6 +66,8 @@ type Config struct {
 	IsMoved bool
 	// IsReadOnly makes Open keep its own changes, such as a migration, in memory. See [Database.RefuseChanges].
 	IsReadOnly bool
+	// SkipsLostCommit, with IsReadOnly, opens the older copy that precedes a lost record of the write-ahead log.
+	SkipsLostCommit bool
 	// Key, unless it is nil, replaces the key file in Open. [Database.SetPassphrase] then creates that file.
 	Key *Key
 	// Postgres, unless it is nil, replaces the database file of a host. Open sets its FS, PositionPath and KeyCheck.

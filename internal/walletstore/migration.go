@@ -39,6 +39,11 @@ func migrateAndOpenFile(ctx context.Context, config *Config, key Key) (*file, er
 		return buildImport(ctx, content, func(*importer) error { return config.createRollbackRecord() })(tree)
 	}
 	opened, err := wrapTree(config, &key.Seed, directory.OpenDatabase)
+	if errors.Is(err, treefile.ErrLostCommit) && config.SkipsLostCommit && config.IsReadOnly {
+		opened, err = wrapTree(config, &key.Seed, func() (*treefile.File, error) {
+			return treefile.OpenBeforeLostCommit(config.FS, config.getPath(databaseFileName))
+		})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -3,12 +3,14 @@ package walletcmd
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/wallet"
 )
@@ -65,6 +67,11 @@ func writeBackup(command *cobra.Command, output io.Writer, options wallet.Backup
 		err = useOpened(command, wallet.OpenDamaged, func(w *wallet.DamagedWallet, passphrase string) error { return write(w.WriteBackup, passphrase) })
 	} else {
 		err = useWalletOrHost(command, func(opened walletOrHost, passphrase string) error { return write(opened.WriteBackup, passphrase) })
+	}
+	if errors.Is(err, treefile.ErrLostCommit) && options.SkipDamaged {
+		err = useOpened(command, wallet.OpenDamagedHost, func(host *wallet.Host, passphrase string) error {
+			return write(host.WriteBackup, passphrase)
+		})
 	}
 	return options.Passphrase != "", err
 }
