@@ -23,6 +23,7 @@ func TestErrorQuotesNoSecretArgument(t *testing.T) {
 	}
 	for _, text := range []string{
 		"lodestone-payment-1:" + secret, "format = 'lodestone-private-mint-key'\nkey = '" + secret + "'", secret + "+/A=",
+		"postgres://user:" + secret + "@127.0.0.1/name",
 	} {
 		for _, arguments := range [][]string{{text}, {"--id", text}, {"--json", "--path=" + text}} {
 			if code, output := execute(arguments...); code == ExitOK || strings.Contains(output, secret) || !strings.Contains(output, "pass a file") {

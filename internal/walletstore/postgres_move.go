@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 
+	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/pgstore"
 	"example.com/lodestone/internal/treefile"
 )
@@ -104,6 +105,9 @@ func (d *Database) listMovedRows(tokens *treefile.File) iter.Seq2[pgstore.Row, e
 		if d.MayLackWallets() {
 			yieldHostRow(tableRestoredMark, nil)
 		}
+		if text := d.readAdoptedFleet(); text != nil {
+			yieldHostRow(tableFleet, text)
+		}
 		walletErr := d.file.tree.View(func(rows *treefile.Transaction) error {
 			rows.ListAllRows()(yieldRow)
 			return nil
@@ -116,4 +120,13 @@ func (d *Database) listMovedRows(tokens *treefile.File) iter.Seq2[pgstore.Row, e
 			yield(pgstore.Row{}, err)
 		}
 	}
+}
+
+// readAdoptedFleet returns the text of the directory's fleet after its successions, or nil if there is none.
+func (d *Database) readAdoptedFleet() []byte {
+	adopted, err := fleetwatch.Load(d.config.getPath(FleetFileName), d.config.Directory, "")
+	if err != nil || adopted.ID != d.FleetID || adopted.GetSequence() == 0 {
+		return nil // Opening the host reports an invalid fleet file.
+	}
+	return adopted.Encode()
 }
