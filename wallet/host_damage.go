@@ -1,8 +1,8 @@
 package wallet
 
 import (
-	"fmt"
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
