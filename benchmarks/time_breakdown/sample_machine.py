@@ -6,6 +6,7 @@ import contextlib
 import gzip
 import http.client
 import json
+import os
 import signal
 import threading
 import time
@@ -29,12 +30,19 @@ def read_cpu_ticks() -> dict[str, float]:
     return {f"cpu_{state}": int(ticks) for state, ticks in zip(CPU_STATES, fields)}
 
 
+def is_in_session(process_id: int) -> bool:
+    """Spares a read of every process's statistics, which took 4% of a core."""
+    return os.getsid(process_id) == os.getsid(0)
+
+
 def read_process_ticks() -> dict[str, float]:
     """Returns the user and system ticks of the benchmark's processes, those that have ended included."""
     ticks: Counter[str] = Counter()
-    for path in Path("/proc").glob("[0-9]*/stat"):
+    for process_id in os.listdir("/proc"):
         with contextlib.suppress(OSError):
-            name, _, rest = path.read_text().partition("(")[2].rpartition(")")
+            if not process_id.isdigit() or not is_in_session(int(process_id)):
+                continue
+            name, _, rest = Path(f"/proc/{process_id}/stat").read_text().partition("(")[2].rpartition(")")
             if name.startswith("lodestone"):
                 user, system, children_user, children_system = map(int, rest.split()[11:15])
                 ticks.update(bench_user=user + children_user, bench_system=system + children_system)
