@@ -3,6 +3,7 @@ package daemon
 import (
 	"os"
 	"runtime/debug"
+	"sync"
 )
 
 const (
@@ -11,10 +12,16 @@ const (
 	garbageCollectorPercent = 400
 	// heapLimit keeps a server with a 2.4 GB table under 4 GB.
 	heapLimit = 1 << 30
+	// hugePageHeapSize is about what the heap reaches in a storm. With small pages, its
+	// growth took up to a tenth of a restored server's CPU time (journal/quiet-load.md).
+	hugePageHeapSize = 768 << 20
 )
+
+var adviseHugePagesOnce = sync.OnceFunc(func() { adviseHugePages(hugePageHeapSize) })
 
 // tuneGarbageCollector applies the settings that the environment does not override.
 func tuneGarbageCollector() {
+	adviseHugePagesOnce()
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectorPercent)
 	}

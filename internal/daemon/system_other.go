@@ -30,3 +30,5 @@ func readDirectoryID(string) (string, error) { return "", nil }
 
 // ReadCreationID returns "", because only Linux servers recognize a copy of a directory.
 func ReadCreationID(string) string { return "" }
+
+func adviseHugePages(int) {}
