@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestCommitsAreSpacedOnlyWhileTheLogGrowsFast(t *testing.T) {
+func TestCommitsAreSpacedFurtherWhileTheLogGrowsFast(t *testing.T) {
 	var pacer commitPacer
 	var position uint64
 	var now time.Duration
@@ -17,13 +17,16 @@ func TestCommitsAreSpacedOnlyWhileTheLogGrowsFast(t *testing.T) {
 		}
 		return commitCount
 	}
-	if count := countCommits(busyLogRate / 2); count != 1000 {
-		t.Errorf("a quiet log had %d commits in a second, expected 1000", count)
+	if count := countCommits(busyLogRate / 2); count != 500 {
+		t.Errorf("a quiet log had %d commits in a second, expected 500", count)
 	}
-	if count := countCommits(2 * busyLogRate); count > 300 {
+	if count := countCommits(2 * busyLogRate); count > 230 {
 		t.Errorf("a busy log had %d commits in a second, expected about %d", count, time.Second/busyCommitInterval)
 	}
-	if count := countCommits(busyLogRate / 2); count < 900 {
-		t.Errorf("a log that is quiet again had %d commits in a second, expected about 1000", count)
+	if count := countCommits(busyLogRate / 2); count < 450 {
+		t.Errorf("a log that is quiet again had %d commits in a second, expected about 500", count)
+	}
+	if delay := pacer.computeDelay(position, now+minCommitInterval); delay != 0 {
+		t.Errorf("a commit after a pause waits %v, expected 0", delay)
 	}
 }
