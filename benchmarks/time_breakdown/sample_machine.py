@@ -18,7 +18,7 @@ CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "ste
 SECTOR_BYTES = 512
 METRIC_NAMES = (
     "queue_depth", "repair_", "catch_up_progress_ratio", "fixes_total", "sync_duration_seconds_", "requests_total",
-    "refusals_total", "relay_", "subscribers",
+    "refusals_total", "fractured_coins", "relay_", "subscribers",
 )
 NETWORK_COUNTERS = (
     "Udp:InDatagrams", "Udp:OutDatagrams", "Udp:RcvbufErrors", "Tcp:InSegs", "Tcp:OutSegs", "Tcp:RetransSegs",
