@@ -148,6 +148,7 @@ func (t *Tracker) closeFracture(index int, state *coinState, at time.Duration, c
 		t.listsMutex.Lock()
 		defer t.listsMutex.Unlock()
 		t.otherDurations = append(t.otherDurations, at-max(state.missingSince, t.getWokenAt(state, state.owner)))
+		t.otherFixes = append(t.otherFixes, SeenFix{t.getFix(index, state), at})
 	}
 }
 
@@ -289,6 +290,8 @@ type Fractures struct {
 	// OtherDurations has, for each fracture that no fault explains, the time from the
 	// last save, or the owner's waking, to its end. Lost or slow messages cause them.
 	OtherDurations []time.Duration
+	// OtherFixes has the fix, if any, that ended each of OtherDurations.
+	OtherFixes []SeenFix
 	// Confirmations repeats the Healings that their owners did not see, with At as the time of the owner's
 	// confirmation, or with the Cause NotHealed if that is outstanding.
 	Confirmations []Healing
@@ -303,8 +306,8 @@ type Fractures struct {
 func (t *Tracker) TakeFractures() Fractures {
 	t.listsMutex.Lock()
 	fractures := Fractures{OtherDurations: t.otherDurations, Confirmations: t.takeConfirmations(), Wakes: t.wakes}
-	fractures.DeliveryTimeout = t.config.DeliveryTimeout
-	t.otherDurations, t.wakes = nil, nil
+	fractures.OtherFixes, fractures.DeliveryTimeout = t.otherFixes, t.config.DeliveryTimeout
+	t.otherDurations, t.otherFixes, t.wakes = nil, nil, nil
 	t.listsMutex.Unlock()
 	for index := range t.coins {
 		t.updateCoin(index, func(state *coinState) {

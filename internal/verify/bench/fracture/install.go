@@ -45,6 +45,12 @@ type EarlierFix struct {
 	TransferredAt time.Duration
 }
 
+// SeenFix is a Fix whose coin the record shows passing at SeenAt.
+type SeenFix struct {
+	Fix
+	SeenAt time.Duration
+}
+
 // FindInstall returns the first time, from since on, at which server reports that it has synced a fix of
 // version and serves.
 type FindInstall func(server coin.ServerIndex, version coin.Version, since time.Duration) (time.Duration, bool)
@@ -64,9 +70,14 @@ func (f *Fix) findHealTime(origin time.Duration, findInstall FindInstall) (at ti
 	return at, f.Servers != 0 && !isRefuted, isRefuted
 }
 
-// ApplyInstalls moves the Healings and Wakes of f back to the servers' installs. A coin that the record never shows
+// ApplyInstalls moves the times of f back to the servers' installs. A coin that the record never shows
 // passing stays NotHealed. It returns the number of installs that the record refutes, which move nothing.
 func (f *Fractures) ApplyInstalls(findInstall FindInstall) (refutedCount int) {
+	for index, other := range f.OtherFixes {
+		if at, isFound, _ := other.findHealTime(f.Origin, findInstall); isFound {
+			f.OtherDurations[index] = max(f.OtherDurations[index]-max(other.SeenAt-f.Origin-at, 0), 0)
+		}
+	}
 	wokenHealings := map[uint32][]Healing{}
 	for index := range f.Healings {
 		healing := &f.Healings[index]

@@ -102,3 +102,21 @@ func TestInstallEndsAWake(t *testing.T) {
 		t.Errorf("the wake is %+v, expected its end at %v", fractures.Wakes[0], installedAt)
 	}
 }
+
+func TestInstallEndsAFractureWithoutAFault(t *testing.T) {
+	f := newFixture(t, 2)
+	f.transfer(24)
+	f.now += 2 * time.Second
+	f.expectFractured(1, 0)
+	f.ObserveFixRequest(f.newReply(target, "fix", secondVersion))
+	installedAt := f.now + time.Second
+	f.now += 20 * time.Second
+	f.showResult("fix", secondVersion, "pass")
+	fractures := f.TakeFractures()
+	fractures.ApplyInstalls(func(coin.ServerIndex, coin.Version, time.Duration) (time.Duration, bool) {
+		return installedAt, true
+	})
+	if durations := fractures.OtherDurations; len(durations) != 1 || durations[0].Round(time.Second) != 3*time.Second {
+		t.Errorf("OtherDurations is %v, expected 3 s", durations)
+	}
+}

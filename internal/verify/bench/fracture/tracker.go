@@ -52,6 +52,7 @@ type Tracker struct {
 	// listsMutex is acquired after the lock of a stripe.
 	listsMutex     sync.Mutex
 	otherDurations []time.Duration
+	otherFixes     []SeenFix
 	wakes          []Wake
 	// A healing that its owner did not see moves from unasked through unconfirmed to confirmations.
 	unasked, unconfirmed, confirmations []Healing
