@@ -6,10 +6,11 @@ package cli
 import (
 	"context"
 	"fmt"
-	"runtime/debug"
 	"slices"
 
 	"github.com/spf13/cobra"
+
+	"example.com/lodestone/internal/buildinfo"
 )
 
 const jsonFlag = "json"
@@ -20,9 +21,7 @@ func NewRootCommand(commands ...*cobra.Command) *cobra.Command {
 	root.Example = "  lodestone demo\n  lodestone wallet balance --json"
 	root.SilenceErrors = true
 	root.SilenceUsage = true
-	if info, ok := debug.ReadBuildInfo(); ok {
-		root.Version = info.Main.Version
-	}
+	root.Version = buildinfo.GetVersion()
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	return root
 }

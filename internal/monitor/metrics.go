@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"example.com/lodestone/internal/buildinfo"
 	"example.com/lodestone/internal/migrate/votes"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
@@ -83,6 +84,7 @@ func (m *Metrics) NewObserver() server.Observer {
 
 func (m *Metrics) newRegistry(getReport func() *Report) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(buildinfo.NewCollector())
 	registry.MustRegister(
 		m.SyncDuration, m.CheckpointFailures, m.SnapshotFailures, m.StoreDamaged, m.ticketAge, m.peerLatency,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.com/lodestone/internal/buildinfo"
 	"example.com/lodestone/internal/server/relaynode"
 	"example.com/lodestone/internal/transport"
 )
@@ -43,6 +44,7 @@ func FetchRelayReport(ctx context.Context, address string) (*RelayReport, error)
 // NewRelayHandler returns the routes of a relay's status listener. All are GET; docs/relays.md lists them.
 func NewRelayHandler(getReport func() *RelayReport) http.Handler {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(buildinfo.NewCollector())
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { collectRelayMetrics(output, getReport()) }))
 	routes := http.NewServeMux()
