@@ -105,7 +105,7 @@ func TestAntiEntropyIntervalFollowsTheChangeRateAndAPartition(t *testing.T) {
 // BenchmarkAntiEntropy reports what one of 25 servers spends in a second while 4,000 random coins
 // change, without the changes themselves. The servers share one store, so each sees the others' changes at once.
 func BenchmarkAntiEntropy(b *testing.B) {
-	const changesPerTick = 4000 * int(TickInterval) / int(time.Second)
+	const changesPerTick = int(4000 * TickInterval / time.Second)
 	coins := storetest.OpenBuilt(b, vfs.OS, b.TempDir(), *catchUpCoinCount, computeStaleState)
 	f := newCatchUpFleet(b, coin.MaxServers, func(coin.ServerIndex) *store.Store {
 		coins.PutMeta(nil) // The previous peer's lineage.

@@ -34,7 +34,7 @@ func BenchmarkVote(b *testing.B) {
 
 func measureVotes(b *testing.B, running quorum.Set) {
 	b.Helper()
-	const paidCoinCount, paymentsPerTick, stride = 1 << 17, 40_000 * int(TickInterval) / int(time.Second), 40503
+	const paidCoinCount, paymentsPerTick, stride = 1 << 17, int(40_000 * TickInterval / time.Second), 40503
 	f := startRepairFleet(b, 2*paidCoinCount)
 	for id := range coin.ID(2 * paidCoinCount) {
 		(&walletFleet{repairFleet: f}).setTargetNumber(id, true)
