@@ -49,7 +49,8 @@ var errorCodes = []struct {
 }
 
 // GetErrorCode returns the stable name of an error of this package: one of the HTTP
-// API's codes, or "suspended", "no_wallet", "locked", "wrong_passphrase", "not_moved", "fractured" or "malformed_input".
+// API's codes, or "suspended", "no_wallet", "locked", "wrong_passphrase", "not_moved",
+// "fractured" or "malformed_input".
 func GetErrorCode(cause error) string {
 	for _, item := range errorCodes {
 		if errors.Is(cause, item.cause) {

@@ -76,7 +76,8 @@ func TestMobilePreviewCancelAndHistory(t *testing.T) {
 	payer, _ := openPhone(t, 5)
 	payee, _ := openPhone(t, 0)
 	claimed, cancelled := must(payer.SendCoins(2, "claimed")), must(payer.SendCoins(3, "cancelled"))
-	requireEqual(t, "preview", *must(payee.PreviewPayment(claimed)), mobile.Preview{Amount: 2, Claimable: 2, State: "claimable"})
+	requireEqual(t, "preview", *must(payee.PreviewPayment(claimed)),
+		mobile.Preview{Amount: 2, Claimable: 2, State: "claimable"})
 	requireErrorCode[*mobile.Preview](t, "malformed_input")(payee.PreviewPayment(claimed[:100]))
 	must(payee.ReceivePayment(claimed, 2, "sale"))
 	requireEqual(t, "state", must(payee.PreviewPayment(claimed)).State, "already_received")

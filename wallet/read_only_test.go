@@ -26,12 +26,14 @@ func TestReadOnlyWalletIsReadAndBackedUpButNeverChanged(t *testing.T) {
 	requireError(t, err, wallet.ErrLocked)
 	requireError(t, w.Close(), nil)
 	// Opening the copy begins a gap, and opening the earlier release's directory converts it.
-	for _, directory := range []string{w.directory, copyFiles(w.directory), copyFiles("testdata/release-23ae138/shop")} {
-		requireError(t, os.WriteFile(filepath.Join(directory, "fleet.toml"), readFleetFileOf(directory), 0o600), nil)
+	earlier, fleetFile := copyFiles("testdata/release-23ae138/shop"), "testdata/release-23ae138/fleet.toml"
+	requireError(t, os.WriteFile(filepath.Join(earlier, "fleet.toml"), must(os.ReadFile(fleetFile)), 0o600), nil)
+	for _, directory := range []string{w.directory, copyFiles(w.directory), earlier} {
 		before := digestFiles(directory)
 		opened := must(wallet.Open(t.Context(), directory, options))
 		requireEqual(t, "whether it owns coins", opened.Balance().Owned > 0, true)
-		requireEqual(t, "whether it has a history", len(must(opened.History(wallet.HistoryQuery{})).Operations) > 0, true)
+		history := must(opened.History(wallet.HistoryQuery{}))
+		requireEqual(t, "whether it has a history", len(history.Operations) > 0, true)
 		requireError(t, opened.WriteBackup(t.Context(), io.Discard, wallet.BackupOptions{}), nil)
 		requireError(t, opened.SetPassphrase(""), wallet.ErrStorage)
 		requireError(t, opened.Close(), nil)
@@ -41,13 +43,6 @@ func TestReadOnlyWalletIsReadAndBackedUpButNeverChanged(t *testing.T) {
 	_, err = opened.Send(t.Context(), wallet.SendRequest{Count: 1})
 	requireError(t, err, wallet.ErrStorage)
 	requireError(t, opened.Close(), wallet.ErrStorage)
-}
-
-func readFleetFileOf(directory string) []byte {
-	if text, err := os.ReadFile(filepath.Join(directory, "fleet.toml")); err == nil {
-		return text
-	}
-	return must(os.ReadFile("testdata/release-23ae138/fleet.toml"))
 }
 
 func TestReadOnlyHostIsBackedUpButNeverChanged(t *testing.T) {
