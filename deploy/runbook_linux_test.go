@@ -454,6 +454,7 @@ func TestUnitsAreValid(t *testing.T) {
 	arguments := []string{"verify", "--recursive-errors=no", "--man=no"}
 	for _, name := range []string{
 		"lodestone.service", "lodestone-relay.service", "lodestone-snapshot.service", "lodestone-snapshot.timer",
+		"lodestone-host.service",
 	} {
 		arguments = append(arguments, filepath.Join(directory, name))
 		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(strings.ReplaceAll(readFile(t, name), "/usr/local/bin/lodestone", binaryPath)), 0o644))

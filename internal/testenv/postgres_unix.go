@@ -62,7 +62,7 @@ func StartPostgres(t testing.TB, settings ...string) *Postgres {
 
 func newPostgres(t testing.TB, settings []string) *Postgres {
 	t.Helper()
-	p := &Postgres{t: t, programDirectory: findPostgresPrograms(t), settings: settings}
+	p := &Postgres{t: t, programDirectory: FindPostgresPrograms(t), settings: settings}
 	p.reservePort()
 	var err error
 	// Only root could enter a directory of t.TempDir, whose path may also be too long for a socket.
@@ -81,8 +81,8 @@ func newPostgres(t testing.TB, settings []string) *Postgres {
 	return p
 }
 
-// findPostgresPrograms looks on PATH, and then where Debian installs them.
-func findPostgresPrograms(t testing.TB) string {
+// FindPostgresPrograms returns their directory. It looks on PATH, and then where Debian installs them.
+func FindPostgresPrograms(t testing.TB) string {
 	t.Helper()
 	paths, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb") // The pattern is valid.
 	if path, err := exec.LookPath("initdb"); err == nil {

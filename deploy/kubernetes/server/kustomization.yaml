@@ -1,0 +1,5 @@
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+resources: [server.yaml]
+images:
+  - {name: lodestone, newName: registry.example.net/lodestone, newTag: latest}
