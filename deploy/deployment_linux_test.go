@@ -109,7 +109,9 @@ func (d *deployment) waitForAnyURL(urls ...string) (index int) {
 	return index
 }
 
-func (d *deployment) getDaemonURL(name string) string { return "https://" + d.addresses[name] + ":7480" }
+func (d *deployment) getDaemonURL(name string) string {
+	return "https://" + d.addresses[name] + ":7480"
+}
 
 func (d *deployment) findActiveDaemon() string {
 	return hostNames[d.waitForAnyURL(d.getDaemonURL(hostNames[0])+"/readyz", d.getDaemonURL(hostNames[1])+"/readyz")]

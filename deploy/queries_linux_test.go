@@ -56,7 +56,9 @@ func (d *deployment) countSeries(expression string) int {
 	return len(answer.Data.Result)
 }
 
-func (d *deployment) getPrometheusURL() string { return "http://" + d.addresses["prometheus"] + ":9090" }
+func (d *deployment) getPrometheusURL() string {
+	return "http://" + d.addresses["prometheus"] + ":9090"
+}
 
 // checkQueries requires that each selector of the dashboard and the alerts matches a scraped series.
 func (d *deployment) checkQueries() {
