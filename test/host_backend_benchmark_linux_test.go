@@ -155,5 +155,12 @@ func measureHostBackend(b *testing.B, backend string) {
 			h.killDaemon(active)
 			h.waitForActiveDaemon(standby)
 		})
+		reportSeconds("gap-s", func() {
+			server.Execute("UPDATE lodestone_host SET loss_term = term")
+			server.WaitForRow("SELECT FROM lodestone_host WHERE loss_term < term")
+			for !h.isReady(standby) {
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
 	}
 }

@@ -234,13 +234,17 @@ func (h *testHost) administer(line, body string) hostResponse {
 	return h.requireCode(hostRequest{line: line, token: h.administratorToken, body: body}, "")
 }
 
+func (h *testHost) isReady(d *hostDaemon) bool {
+	response, err := h.sendOnce(h.f.newContext(h.attemptTimeout), d, hostRequest{line: "GET /readyz"})
+	return err == nil && response.status == http.StatusOK
+}
+
 // waitForActiveDaemon returns the one of candidates whose /readyz answers 200.
 func (h *testHost) waitForActiveDaemon(candidates ...*hostDaemon) (active *hostDaemon) {
 	h.f.t.Helper()
 	waitUntil(h.f.t, func() error {
 		for _, active = range candidates {
-			response, err := h.sendOnce(h.f.newContext(h.attemptTimeout), active, hostRequest{line: "GET /readyz"})
-			if err == nil && response.status == http.StatusOK {
+			if h.isReady(active) {
 				return nil
 			}
 		}

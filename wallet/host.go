@@ -97,7 +97,7 @@ func CreateHost(ctx context.Context, directory string, servers *fleet.Fleet, opt
 
 func buildHostConfig(directory string, options Options) walletstore.Config {
 	config := buildStoreConfig(directory, options)
-	config.IsHost = true
+	config.IsHost, config.Acquire = true, walletstore.AcquirePostgres
 	return config
 }
 

@@ -100,9 +100,10 @@ func TestCommitThatAwaitsReplicationIsNeitherCancelledNorAcknowledged(t *testing
 	requireNoError(t, err)
 	result := startCommit(s, "part-a")
 	server.WaitForRow(selectWaitingCommit + " AND now() - query_start > '1.2s'")
+	// The driver sends this request when a context ends.
+	requireError(t, s.writer.PgConn().CancelRequest(t.Context()), errCancelRefused)
 	_ = s.fail(s.describeExpiry())
 	requireError(t, <-result, rowstore.ErrUnavailable)
-	<-s.writer.PgConn().CleanupDone() // The driver has then sent any cancel request.
 	requireNoError(t, s.Close())
 	if count := server.QueryInteger("SELECT count(*) FROM lodestone_rows"); count != 0 {
 		t.Fatalf("%d rows are visible without the replica, expected 0", count)

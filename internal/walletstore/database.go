@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/fifo"
-	"example.com/lodestone/internal/pgstore"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
@@ -38,7 +37,7 @@ type Database struct {
 	lock   io.Closer
 	file   *file
 	// postgres is the backend of file, or nil if that is a tree file.
-	postgres *pgstore.Store
+	postgres LeasedStore
 	// lostKeys holds the tags of the idempotency keys that a rollback or damage removed. Its map is replaced, never changed.
 	lostKeys atomic.Pointer[map[treefile.Tag]bool]
 	// gap, mayLackWallets and suspendsTokens change under keyFileMutex.

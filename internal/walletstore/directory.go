@@ -72,6 +72,8 @@ type Config struct {
 	Key *Key
 	// Postgres, unless it is nil, replaces the database file of a host. Open sets its FS, PositionPath and KeyCheck.
 	Postgres *pgstore.Config
+	// Acquire is [AcquirePostgres] in a host. A program without hosts, such as an app, then links no driver.
+	Acquire func(context.Context, pgstore.Config) (LeasedStore, error)
 }
 
 func (c *Config) getPath(name string) string { return filepath.Join(c.Directory, name) }

@@ -28,6 +28,23 @@ var ErrUnavailable = rowstore.ErrUnavailable
 // ErrInDatabase means that the host of a directory is in PostgreSQL, and that Config.Postgres is nil.
 var ErrInDatabase = errors.New("the host is in a PostgreSQL database")
 
+// LeasedStore is a *pgstore.Store.
+type LeasedStore interface {
+	rowstore.Store
+	Err() error
+	Failed() <-chan struct{}
+	GetLossTerm() int64
+}
+
+// AcquirePostgres is [pgstore.Acquire] for Config.Acquire.
+func AcquirePostgres(ctx context.Context, config pgstore.Config) (LeasedStore, error) {
+	store, err := pgstore.Acquire(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return store, nil
+}
+
 // buildPostgresConfig completes c.Postgres for the host of key.
 func (c *Config) buildPostgresConfig(key Key) pgstore.Config {
 	config := *c.Postgres
@@ -48,7 +65,7 @@ func (c *Config) describeMove() error {
 
 // openPostgres completes d, which holds the directory's lock, once it has the lease. After an error d is closed.
 func (d *Database) openPostgres(ctx context.Context) (err error) {
-	d.postgres, err = pgstore.Acquire(ctx, d.config.buildPostgresConfig(d.Key))
+	d.postgres, err = d.config.Acquire(ctx, d.config.buildPostgresConfig(d.Key))
 	if err != nil {
 		return errors.Join(err, d.lock.Close())
 	}
@@ -155,4 +172,14 @@ func (d *Database) ResumeTokens(hasAllWallets bool) error {
 	}
 	d.suspendsTokens.Store(false)
 	return nil
+}
+
+// prefetchWallets has the cache load the first rows of the wallets from start up to end, with several queries at once.
+func (t transaction) prefetchWallets(start, end walletNumber) {
+	const queryCount = 8
+	// A later read repeats any query that has failed.
+	_ = t.rows.RunInParallel(int(end-start), queryCount, func(rows rowstore.Rows, index int) error {
+		rows.Get(buildTablePrefix(start+walletNumber(index), tableHeader))
+		return nil
+	})
 }

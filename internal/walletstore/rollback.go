@@ -187,7 +187,11 @@ func (d *Database) beginRestores(gap Gap) (isBegun bool, err error) {
 	for number, isDone := walletNumber(0), false; !isDone && err == nil; {
 		err = d.file.update(func(t transaction) error {
 			walletCount := walletNumber(t.rows.Sequence())
-			for end := min(number+importBatchSize, walletCount); number < end; number++ {
+			end := min(number+importBatchSize, walletCount)
+			if d.postgres != nil {
+				t.prefetchWallets(number, end)
+			}
+			for ; number < end; number++ {
 				err := convertTreeError(t.rows.RunAtomically(func() error { return t.beginRestore(number, gap) }))
 				if err != nil && !errors.Is(err, ErrCorrupt) {
 					return err
