@@ -70,19 +70,23 @@ func (p *cachedPartition) readPage(request pageRequest) page {
 	return p.readFirstPage(request.keyRange, request.rowLimit)
 }
 
-// loadPage is fetchPage that caches the page, unless it is outdated.
+// loadPage is fetchPage and then cachePage.
 func (s *Store) loadPage(base *version, partition *cachedPartition, request pageRequest) (page, error) {
 	result, read, err := s.fetchPage(base, request)
-	if err != nil {
-		return page{}, err
+	if err == nil {
+		s.cachePage(partition, result, read)
 	}
+	return result, err
+}
+
+// cachePage stores content, which shows the version read, unless a later commit has changed it.
+func (s *Store) cachePage(partition *cachedPartition, content page, read *version) {
 	// A commit is linked before it changes the cache, so it is either seen here or applied after this.
 	s.cache.changePartition(partition, func() {
-		if !read.isChangedLater(result.keyRange) {
-			partition.putPage(result)
+		if !read.isChangedLater(content.keyRange) {
+			partition.putPage(content)
 		}
 	})
-	return result, nil
 }
 
 // fetchPage returns a page from the server, and the version that it shows: base or a linked successor.

@@ -159,3 +159,14 @@ func TestViewDoesNotShowLaterChangesOfUncachedRows(t *testing.T) {
 	requireValue(t, s, "part-a", "3")
 	requireValue(t, s, "part-b", "")
 }
+
+func TestPageThatACommitHasOvertakenIsNotCached(t *testing.T) {
+	_, config := createStore(t)
+	s, keys := acquireStore(t, config), keyRange{[]byte("part"), []byte("part-z")}
+	requireNoError(t, putValue(s, "part-a", "1"))
+	partition, _ := s.cache.usePartition(keys.start)
+	outdated, read, err := s.fetchPage(s.head.Load(), pageRequest{keyRange: keys, rowLimit: minPageRows})
+	requireNoError(t, errors.Join(err, putValue(s, "part-a", "2")))
+	s.cachePage(partition, outdated, read)
+	requireValue(t, s, "part-a", "2")
+}
