@@ -203,6 +203,23 @@ func resumeWithStaleRequests(h *testHost, paused *hostDaemon, stale hostedAccoun
 	requireNoError(t, errors.Join(paused.command.Process.Signal(syscall.SIGCONT), requests.Wait()))
 }
 
+// waitUntilUnavailable returns once each daemon has been alive and has refused a read with a retryable error.
+func waitUntilUnavailable(h *testHost) {
+	t := h.f.t
+	for _, d := range h.listDaemons() {
+		waitUntil(t, func() error {
+			ready, readyErr := h.sendOnce(t.Context(), d, hostRequest{line: "GET /readyz"})
+			read, readErr := h.sendOnce(t.Context(), d, hostRequest{line: "GET /v1/wallets", token: h.administratorToken})
+			health, healthErr := h.sendOnce(t.Context(), d, hostRequest{line: "GET /healthz"})
+			if ready.Code == "unavailable" && read.Code == "unavailable" && health.status == http.StatusOK {
+				return nil
+			}
+			return errors.Join(readyErr, readErr, healthErr,
+				fmt.Errorf("the statuses are %d, %d and %d, expected 503, 503 and 200", ready.status, read.status, health.status))
+		})
+	}
+}
+
 func TestHostLosesNothingInFailoversUnderLoad(t *testing.T) {
 	f := acquireFleet(t)
 	primary := testenv.StartPostgres(t)
@@ -230,18 +247,15 @@ func TestHostLosesNothingInFailoversUnderLoad(t *testing.T) {
 		h.waitForActiveDaemon(slices.DeleteFunc(h.listDaemons(), func(d *hostDaemon) bool { return d == paused })...)
 	})
 	resumeWithStaleRequests(h, paused, stale)
+	load.injectFault("the outage of the replica", func() {
+		replica.Crash()
+		waitUntilUnavailable(h)
+		replica.Start()
+		h.waitForActiveDaemon(h.listDaemons()...)
+	})
 	load.injectFault("the failover of the database", func() {
 		primary.Crash()
-		for _, d := range h.listDaemons() {
-			waitUntil(t, func() error {
-				ready, readyErr := h.sendOnce(t.Context(), d, hostRequest{line: "GET /readyz"})
-				health, healthErr := h.sendOnce(t.Context(), d, hostRequest{line: "GET /healthz"})
-				if ready.Code != "unavailable" || health.status != http.StatusOK {
-					return errors.Join(fmt.Errorf("readiness is %+v and health %+v", ready, health), readyErr, healthErr)
-				}
-				return nil
-			})
-		}
+		waitUntilUnavailable(h)
 		replica.Promote()
 		h.waitForActiveDaemon(h.listDaemons()...)
 	})

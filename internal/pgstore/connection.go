@@ -143,6 +143,7 @@ func (c *Config) openSession(ctx context.Context) (*session, error) {
 		return nil, err
 	}
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		//safeguard:false database-commit-not-cancelled
 		if s.isConnected.Load() {
 			return nil, errCancelRefused // Only a cancel request dials again.
 		}
@@ -167,6 +168,7 @@ func isReplicationWarning(notice *pgconn.Notice) bool { return notice.Routine ==
 
 // checkCommit returns err, the result of a statement, or else an error if someone has cancelled a commit of s.
 func (s *session) checkCommit(err error) error {
+	//safeguard:false database-cancelled-commit-fails
 	if err == nil && s.warning != "" {
 		return fmt.Errorf("a commit may not be replicated: %s", s.warning)
 	}

@@ -83,6 +83,7 @@ func (s *Store) loadPage(base *version, partition *cachedPartition, request page
 func (s *Store) cachePage(partition *cachedPartition, content page, read *version) {
 	// A commit is linked before it changes the cache, so it is either seen here or applied after this.
 	s.cache.changePartition(partition, func() {
+		//safeguard:true database-outdated-page-not-cached
 		if !read.isChangedLater(content.keyRange) {
 			partition.putPage(content)
 		}

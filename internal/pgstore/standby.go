@@ -129,6 +129,7 @@ func (s *standby) poll(ctx context.Context) (*term, error) {
 	if err != nil {
 		return nil, err
 	}
+	//safeguard:false database-lower-commit-is-a-loss
 	if !s.isPositionAccountedFor(current) {
 		slog.Error("the database has lost commits, so the host gets a gap", "known_term", s.position.Term,
 			"known_commit", s.position.CommitCount, "stored_term", current.term, "stored_commit", current.commitCount)
@@ -141,6 +142,7 @@ func (s *standby) poll(ctx context.Context) (*term, error) {
 		s.observed, s.observationTime = current.leaseState, time.Now()
 	}
 	silence := time.Since(s.observationTime)
+	//safeguard:replace database-timeline-verified current.termTimeline == s.timeline => true
 	isVerified := current.termTimeline == s.timeline || current.lossTerm == current.term
 	switch {
 	case wasHolder:
