@@ -24,7 +24,7 @@ var ErrFork = fmt.Errorf("%w: conflicting successions", ErrInvalid)
 // chainEntry is a succession with the keys that it replaced.
 type chainEntry struct {
 	successionFields
-	// RetiredKeys holds the earlier value of each key that the succession sets. It is empty for a registration.
+	// RetiredKeys holds the earlier value of each key that the succession sets. It is empty if none had one.
 	RetiredKeys base64Key `toml:"retired_keys,omitempty"`
 }
 
@@ -112,7 +112,14 @@ func (f *Fleet) buildSuccessor(change *successionFields) (*Fleet, error) {
 	if err := f.checkNewKeys(change); err != nil {
 		return nil, err
 	}
-	successor := &Fleet{ID: f.ID, MintKey: f.MintKey, Servers: slices.Clone(f.Servers)}
+	if change.setsValues() && !f.HasOperatorKeys() {
+		return nil, fmt.Errorf("%w: the fleet has no operator keys; register all %d first", ErrInvalid, ServerCount)
+	}
+	values, err := f.values.addValues(change.valueFields)
+	if err != nil {
+		return nil, err
+	}
+	successor := &Fleet{ID: f.ID, MintKey: f.MintKey, Servers: slices.Clone(f.Servers), values: values}
 	successor.chain = append(slices.Clip(f.chain), chainEntry{*change, successor.swapKeys(change, change.joinKeys())})
 	if change.replacesServer() {
 		successor.Servers[*change.Server].Addresses = change.buildServer().Addresses
@@ -157,9 +164,10 @@ func (f *Fleet) verifySignatures(change *successionFields) error {
 	return nil
 }
 
-// verifyChain gives f, which has the latest keys, its chain and its ID. It undoes each succession to find the first keys, then replays them all.
+// verifyChain gives f, which has the latest keys and the initial values, its chain, values and ID.
+// It undoes each succession to find the first keys, then replays them all.
 func (f *Fleet) verifyChain(chain []chainEntry) (err error) {
-	replayed := &Fleet{MintKey: f.MintKey, Servers: slices.Clone(f.Servers)}
+	replayed := &Fleet{MintKey: f.MintKey, Servers: slices.Clone(f.Servers), values: f.values}
 	for _, entry := range slices.Backward(chain) {
 		retiredSize := len(entry.joinKeys()) - len(entry.OperatorKeys)
 		if entry.validateFields() != nil || len(entry.RetiredKeys) != retiredSize {
@@ -181,6 +189,7 @@ func (f *Fleet) verifyChain(chain []chainEntry) (err error) {
 			return err
 		}
 	}
+	f.values = replayed.values
 	hasSameRetiredKeys := func(a, b chainEntry) bool { return bytes.Equal(a.RetiredKeys, b.RetiredKeys) }
 	if !bytes.Equal(replayed.hashKeys(), f.hashKeys()) || !slices.EqualFunc(replayed.chain, chain, hasSameRetiredKeys) {
 		return fmt.Errorf("%w: the keys are not those that the successions give; a key was altered", ErrInvalid)

@@ -11,8 +11,8 @@ import (
 	"example.com/lodestone/internal/channel"
 )
 
-// successionFields is the stored form of a Succession. It has MintKey, or OperatorKeys, or Server with serverFields.
-// Those hold a new server, its new operator key, or both.
+// successionFields is the stored form of a Succession. It has MintKey, or OperatorKeys, or valueFields, or Server
+// with serverFields. Those hold a new server, its new operator key, or both.
 type successionFields struct {
 	Sequence int `toml:"sequence"`
 	// Predecessor is Fleet.hashKeys of the fleet to which the succession applies.
@@ -22,6 +22,7 @@ type successionFields struct {
 	OperatorKeys base64Key `toml:"operator_keys,omitempty"`
 	Server       *int      `toml:"server,omitempty"`
 	serverFields
+	valueFields
 	// Signatures is ascending by signer.
 	Signatures base64Key `toml:"signatures,omitempty"`
 }
@@ -81,6 +82,10 @@ func (s *successionFields) buildMessage() []byte {
 	if s.setsOperatorKey() {
 		fields = append(fields, s.OperatorKey, s.OperatorKeys)
 	}
+	//safeguard:false succession-signs-values
+	if s.setsValues() {
+		fields = append(fields, s.encodeValues())
+	}
 	for _, field := range fields {
 		message = append(binary.AppendUvarint(message, uint64(len(field))), field...)
 	}
@@ -95,6 +100,10 @@ func (s *successionFields) setsOperatorKey() bool {
 func (s *successionFields) validateFields() error {
 	hasServer := s.Server != nil || !reflect.ValueOf(s.serverFields).IsZero()
 	switch {
+	case s.setsValues() && (hasServer || len(s.joinKeys()) > 0):
+		return fmt.Errorf("%w: succession %d adds value ranges, and must change no key", ErrInvalid, s.Sequence)
+	case s.setsValues():
+		return nil
 	case !hasServer && !s.isRegistration():
 		return checkKeySize("mint_key", s.MintKey)
 	case !hasServer && len(s.MintKey) == 0 && len(s.OperatorKeys) == ServerCount*keySize:

@@ -29,6 +29,9 @@ const (
 	chainedFleetVersion = 2
 	// operatorFleetVersion is that of a fleet file with operator keys.
 	operatorFleetVersion = 3
+	// valuedFleetVersion and valuedSuccessionVersion are those of a fleet file and a succession with value ranges.
+	valuedFleetVersion      = 4
+	valuedSuccessionVersion = 3
 	// operatorKeyVersion is that of a server file or a succession with an operator key.
 	operatorKeyVersion = 2
 
@@ -48,7 +51,7 @@ const (
 
 // latestVersions holds the formats that have several versions. A document has the lowest that can express it.
 var latestVersions = map[string]int64{
-	formatFleet: operatorFleetVersion, formatServer: operatorKeyVersion, formatSuccession: operatorKeyVersion,
+	formatFleet: valuedFleetVersion, formatServer: operatorKeyVersion, formatSuccession: valuedSuccessionVersion,
 }
 
 // header starts every document.

@@ -8,9 +8,10 @@ import (
 
 type fleetDocument struct {
 	header
-	ID          string         `toml:"id"`
-	Sequence    int            `toml:"sequence,omitempty"`
-	MintKey     base64Key      `toml:"mint_key"`
+	ID       string    `toml:"id"`
+	Sequence int       `toml:"sequence,omitempty"`
+	MintKey  base64Key `toml:"mint_key"`
+	valueFields
 	Servers     []serverFields `toml:"servers"`
 	Successions []chainEntry   `toml:"successions,omitempty"`
 }
@@ -42,13 +43,16 @@ func Parse(text []byte) (*Fleet, error) {
 	}
 	parsed, err := New(ed25519.PublicKey(document.MintKey), servers)
 	if err == nil {
+		err = parsed.setInitialValues(document.valueFields)
+	}
+	if err == nil {
 		err = parsed.verifyChain(document.Successions)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if document.ID != hex.EncodeToString(parsed.ID[:]) {
-		return nil, fmt.Errorf("%w: id is %.40q, but the keys give %x; a key or the server order was altered", ErrInvalid, document.ID, parsed.ID)
+		return nil, fmt.Errorf("%w: id is %.40q, but the keys give %x; a key or the server order was altered, or a value", ErrInvalid, document.ID, parsed.ID)
 	}
 	return parsed, nil
 }
@@ -61,6 +65,9 @@ func (f *Fleet) Encode() []byte {
 	}
 	if f.HasOperatorKeys() {
 		document.Version = operatorFleetVersion
+	}
+	if f.GetUnit() != (Unit{}) {
+		document.Version, document.valueFields = valuedFleetVersion, f.values.initial
 	}
 	for _, server := range f.Servers {
 		document.Servers = append(document.Servers, server.buildFields())

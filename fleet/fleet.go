@@ -1,5 +1,5 @@
 // Package fleet describes a fleet of 25 authenticity servers: their addresses,
-// their pinned public keys, and the key that may mint coins.
+// their pinned public keys, the key that may mint coins, and the [Unit] and values of those.
 //
 // Wallets need only [Load] or [Parse]. Each operator creates an [Identity] with
 // [GenerateIdentity] and a key with [GenerateOperatorKey], and publishes its [Server]. [New] assembles the fleet from
@@ -27,7 +27,7 @@ const ServerCount = coin.MaxServers
 // ErrInvalid reports a fleet, server or key description that cannot be used.
 var ErrInvalid = errors.New("invalid description")
 
-// ID identifies a fleet. It is a digest of the keys with which the fleet was assembled,
+// ID identifies a fleet. It is a digest of the keys and values with which the fleet was assembled,
 // so neither a server's move nor a [Succession] changes it.
 type ID = coin.FleetID
 
@@ -39,7 +39,8 @@ type Fleet struct {
 	Servers []Server
 
 	// chain holds the successions that led to these keys, oldest first.
-	chain []chainEntry
+	chain  []chainEntry
+	values valueState
 }
 
 // New returns the fleet of servers, in that order. It returns an error wrapping
@@ -76,9 +77,18 @@ func New(mintKey ed25519.PublicKey, servers []Server) (*Fleet, error) {
 	return assembled, nil
 }
 
-// hashKeys returns the SHA-256 of the current keys. No key is ever reused, so it differs at each sequence number.
+// hashKeys returns the SHA-256 of the current keys and values. No key is ever reused and no range is removed,
+// so it differs at each sequence number.
 func (f *Fleet) hashKeys() []byte {
-	digest := sha256.Sum256(append([]byte("lodestone fleet v1"), f.joinKeys()...))
+	content := append([]byte("lodestone fleet v1"), f.joinKeys()...)
+	//safeguard:false fleet-id-covers-values
+	if unit := f.GetUnit(); unit != (Unit{}) {
+		content = fmt.Appendf(content, "values %s %d", unit.Name, unit.Decimals)
+		for _, item := range f.values.table {
+			content = append(append(content, ' '), formatRange(item)...)
+		}
+	}
+	digest := sha256.Sum256(content)
 	return digest[:]
 }
 
@@ -131,8 +141,10 @@ func (f *Fleet) BuildClientFleet() (*client.Fleet, error) {
 	return built, f.UpdateClientFleet(built)
 }
 
-// UpdateClientFleet gives the keys and the sequence number of f to built, a result of [Fleet.BuildClientFleet] for f or a predecessor.
+// UpdateClientFleet gives the keys, the values and the sequence number of f to built,
+// a result of [Fleet.BuildClientFleet] for f or a predecessor.
 func (f *Fleet) UpdateClientFleet(built *client.Fleet) error {
+	built.SetValueTable(f.values.table) // Whoever reads the sequence number then finds its ranges.
 	built.Sequence.Store(uint32(f.GetSequence()))
 	for _, entry := range f.chain {
 		if !entry.replacesServer() {

@@ -112,7 +112,7 @@ func TestParseNamesAlteration(t *testing.T) {
 		{keys[0][1], "!" + keys[0][1][1:], "not base64"},
 		{keys[0][1], keys[1][1], "already used by server 0"},
 		{"version = 1", "version = '1'", `version is "1"`},
-		{"version = 1", "version = 4", "version is 4"},
+		{"version = 1", "version = 5", "version is 5"},
 		{"lodestone-fleet", "lodestone-server", "format is"},
 		{"server3.example:7400", "server3.example", "server 3: invalid description: address"},
 		{"peer_address", "pear_address", "unknown field"},

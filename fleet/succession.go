@@ -17,7 +17,8 @@ type successionDocument struct {
 }
 
 // Succession replaces one server's keys and addresses, one operator key or the mint key, or registers the
-// first operator keys. It takes effect through [Fleet.Apply] once [SignatureThreshold] operators have signed it.
+// first operator keys, or adds value ranges.
+// It takes effect through [Fleet.Apply] once [SignatureThreshold] operators have signed it.
 type Succession struct{ fields successionFields }
 
 // ProposeServer returns the unsigned succession that puts server at index.
@@ -118,6 +119,8 @@ func (s *Succession) GetFingerprint() string {
 func (s *Succession) String() string {
 	fields, change := &s.fields, "a new mint key"
 	switch {
+	case fields.setsValues():
+		change = fields.describeValues()
 	case fields.isRegistration():
 		change = "the first operator keys"
 	case fields.Server == nil:
@@ -146,6 +149,9 @@ func (s *Succession) Encode() []byte {
 	document := successionDocument{newHeader(formatSuccession), s.fields}
 	if s.fields.setsOperatorKey() {
 		document.Version = operatorKeyVersion
+	}
+	if s.fields.setsValues() {
+		document.Version = valuedSuccessionVersion
 	}
 	return encodeDocument(document)
 }

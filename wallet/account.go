@@ -157,7 +157,10 @@ func (h *Host) Balance() HostBalance {
 	totals := h.database.Catalog.GetTotals()
 	totals.Suspect += h.group.Load().CountSuspect()
 	return HostBalance{
-		Balance:     convertBalance(totals.Balance, totals.RestoringCount > 0),
+		Balance:     convertBalance(totals.Amounts, totals.Suspect, h.Fleet().GetUnit(), totals.RestoringCount > 0),
 		WalletCount: totals.AccountCount, RestoringCount: totals.RestoringCount, DamagedCount: totals.DamagedCount,
 	}
 }
+
+// CountCoins is [Wallet.CountCoins] for the sum of the open accounts.
+func (h *Host) CountCoins() Balance { return convertCounts(h.database.Catalog.GetTotals().Balance) }

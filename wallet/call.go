@@ -99,6 +99,9 @@ func (c *call) run(ctx context.Context, start func(wake func()) *operation.Call)
 	if errors.Is(err, ErrInsufficientCoins) || errors.Is(err, operation.ErrNotHeld) {
 		err = c.wallet.addRestoreState(err)
 	}
+	if err != nil {
+		err = convertAmountError(err, c.wallet.Fleet().GetUnit())
+	}
 	return result, delayRefusal(convertError(err))
 }
 

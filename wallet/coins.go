@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 )
 
-// CoinID identifies a coin within one fleet. Every coin is worth 1.
+// CoinID identifies a coin within one fleet. The fleet's ranges give each ID its value, which is 1 outside them.
 type CoinID uint32
 
 // CoinState is the wallet's relation to a coin.
@@ -32,7 +33,7 @@ var coinStates = [...]CoinState{
 	client.StateIncoming: StateIncoming, client.StateRotating: StateRotating,
 }
 
-// Balance holds the number of coins in each state.
+// Balance holds the value of the coins in each state; see [MaxAmount].
 type Balance struct {
 	Owned    int `json:"owned"`
 	Sent     int `json:"sent"`
@@ -40,10 +41,17 @@ type Balance struct {
 	Rotating int `json:"rotating"`
 	// Suspect counts the coins, in any state, that are not known to pass on every server.
 	Suspect int `json:"suspect"`
-	// Restored counts the owned coins that a payment may contain which the wallet has forgotten in a [Gap].
+	// Restored is the value of the owned coins that a payment may contain which the wallet has forgotten in a [Gap].
 	// No send takes them. A running wallet watches them for a claim,
 	// and [RotateRequest.Restored] makes them spendable.
 	Restored int `json:"restored,omitempty"`
+	// Reserved is the value of the owned coins that an unfinished receive may pay as change or as a refund.
+	// No send takes them.
+	Reserved int `json:"reserved,omitempty"`
+	// Unit is the fleet's, or zero.
+	Unit fleet.Unit `json:"unit,omitzero"`
+	// IsCapped means that a value is above MaxAmount, and is given as that. Only a 32-bit program has such a balance.
+	IsCapped bool `json:"is_capped,omitempty"`
 	// RestoreUnfinished means that the counts may be wrong; see [ErrRestoreUnfinished].
 	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
 }
@@ -51,12 +59,23 @@ type Balance struct {
 // Balance returns the wallet's own count. It asks no server.
 func (w *Wallet) Balance() Balance {
 	isRestoring := w.client.IsRestoring() // Read first, so that counts without the flag are complete.
-	return convertBalance(w.client.GetBalance(), isRestoring)
+	amounts, counts := w.client.GetAmounts()
+	return convertBalance(amounts, counts.Suspect, w.Fleet().GetUnit(), isRestoring)
 }
 
-func convertBalance(counts client.Balance, isRestoring bool) Balance {
+// CountCoins is [Wallet.Balance] as if every coin were worth 1, and none reserved.
+func (w *Wallet) CountCoins() Balance { return convertCounts(w.client.GetBalance()) }
+
+func convertCounts(counts client.Balance) Balance {
+	return convertBalance(counts.GetUnitAmounts(), counts.Suspect, fleet.Unit{}, false)
+}
+
+func convertBalance(amounts client.Amounts, suspectCount int, unit fleet.Unit, isRestoring bool) Balance {
 	return Balance{
-		counts.Owned, counts.Sent, counts.Incoming, counts.Rotating, counts.Suspect, counts.Restored, isRestoring,
+		Owned: limitAmount(amounts.Owned), Sent: limitAmount(amounts.Sent), Incoming: limitAmount(amounts.Incoming),
+		Rotating: limitAmount(amounts.Rotating), Restored: limitAmount(amounts.Restored),
+		Reserved: limitAmount(amounts.Reserved), Suspect: suspectCount, Unit: unit, RestoreUnfinished: isRestoring,
+		IsCapped: max(amounts.Owned, amounts.Sent, amounts.Incoming, amounts.Rotating) > MaxAmount,
 	}
 }
 
@@ -70,6 +89,8 @@ type Coin struct {
 	SuspectServers []int `json:"suspect_servers,omitempty"`
 	// IsRestored means that a forgotten payment may contain the coin; see [Balance.Restored].
 	IsRestored bool `json:"is_restored,omitempty"`
+	// Value is what the coin is worth. It is 0 in a fleet without a unit, whose coins are all worth 1.
+	Value int `json:"value,omitempty"`
 }
 
 // CoinQuery selects a page of coins. The zero value selects all.
@@ -107,10 +128,15 @@ func (w *Wallet) Coins(query CoinQuery) (CoinPage, error) {
 		}
 	}
 	holdings, next := w.client.ListHoldings(coin.ID(query.From), query.Limit, states...)
+	hasUnit := w.Fleet().GetUnit() != fleet.Unit{}
 	for _, holding := range holdings {
+		value := int(holding.Value)
+		if hasUnit {
+			value = holding.Value.GetAmount()
+		}
 		page.Coins = append(page.Coins, Coin{
 			CoinID(holding.Coin), uint32(holding.Generation), coinStates[holding.State],
-			listServers(holding.UnconfirmedServers), holding.IsRestored,
+			listServers(holding.UnconfirmedServers), holding.IsRestored, value,
 		})
 	}
 	page.Next = CoinID(next)
@@ -141,6 +167,6 @@ func convertIDs(ids []CoinID) (converted []coin.ID) {
 }
 
 func (w *Wallet) countCoins() int {
-	balance := w.Balance()
+	balance := w.client.GetBalance()
 	return balance.Owned + balance.Sent + balance.Incoming + balance.Rotating
 }

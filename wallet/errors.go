@@ -46,8 +46,13 @@ var (
 	ErrTooLarge = armor.ErrTooLarge
 	// ErrOtherFleet reports input that belongs to another fleet.
 	ErrOtherFleet = errors.New("other fleet")
-	// ErrInsufficientCoins means that the wallet owns fewer coins than requested.
+	// ErrInsufficientCoins means that the wallet owns less than requested.
 	ErrInsufficientCoins = client.ErrInsufficientCoins
+	// ErrNoExactCoins means that the wallet owns enough, but no set of its coins is worth an amount that the
+	// send accepts. The error is an [InexactError].
+	ErrNoExactCoins = client.ErrNoExactCoins
+	// ErrNoChange means that the wallet cannot pay the change of a receive, and so has taken no coin.
+	ErrNoChange = operation.ErrNoChange
 	// ErrNotOwned means that a named coin is not in the state that the call requires.
 	ErrNotOwned = client.ErrNotOwned
 	// ErrNotFound means that the history has no such operation or payment.
@@ -61,7 +66,8 @@ var (
 	// ErrOutcomeUnknown means that the wallet has an open [Gap] and lacks the key of a send or mint, so a forgotten
 	// request with that key may have paid. Do not pay under another key without asking the payee. The wallet accepts
 	// the key if the request names the current restore ID, or after [Wallet.AcknowledgeGap].
-	// For a receive it means that a coin has [OutcomeUncertain].
+	// The same holds for a receive that may pay change or a refund.
+	// From the Err of a receive's result, it means [OutcomeUncertain] or [TransferResult.IsWithheld].
 	ErrOutcomeUnknown = operation.ErrOutcomeUnknown
 )
 
@@ -79,7 +85,7 @@ var (
 	// ErrFractured means that a coin is spendable but does not pass on every server.
 	ErrFractured = errors.New("fractured")
 	// ErrAlreadyReceived means that the wallet credited a coin of the payment earlier.
-	ErrAlreadyReceived = errors.New("already received")
+	ErrAlreadyReceived = operation.ErrAlreadyReceived
 )
 
 func checkFleetID(name string, actual, expected fleet.ID) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/internal/wire"
@@ -74,6 +75,8 @@ type EventPage struct {
 	Events []LogEvent  `json:"events"`
 	After  EventCursor `json:"after"`
 	Next   EventCursor `json:"next"`
+	// Unit is that of the amounts of the operations, or zero.
+	Unit fleet.Unit `json:"unit,omitzero"`
 }
 
 // GetLastCursor returns the ID of the newest event, after which a new reader can start. It does no I/O.
@@ -114,6 +117,7 @@ func (l EventLog) Read(ctx context.Context, query EventQuery) (EventPage, error)
 
 func (l EventLog) convertPage(stored walletstore.EventPage) EventPage {
 	page := EventPage{Events: make([]LogEvent, len(stored.Events)), After: stored.After, Next: stored.Next}
+	page.Unit = l.host.Fleet().GetUnit()
 	for index := range stored.Events {
 		page.Events[index] = convertEvent(&stored.Events[index])
 	}

@@ -67,7 +67,7 @@ func (w *Wallet) StoreReceiveWithoutDigest(payment *Payment, firstOpenIndex int)
 // StoreMint stores a mint with idempotencyKey that has chosen the lowest count free IDs, and has sent no ballot.
 // The wallet must be reopened.
 func (w *Wallet) StoreMint(ctx context.Context, key ed25519.PrivateKey, count int, idempotencyKey string) error {
-	ids, err := w.findMintIDs(ctx, count)
+	ids, err := w.findMintIDs(ctx, make([]coin.Value, count))
 	digest := sha256.Sum256(fmt.Append(nil, count))
 	record := &operation.Record{Kind: operation.KindMint, Key: idempotencyKey, RequestDigest: digest[:operation.DigestSize]}
 	if idempotencyKey == "" {

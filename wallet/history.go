@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/walletstore"
 )
 
@@ -33,13 +34,17 @@ const (
 // MaxOperationCoins is the most coins that an [Operation] lists.
 const MaxOperationCoins = walletstore.MaxSummaryCoins
 
-// Operation is one item of the history, with what has become of its coins so far.
+// Operation is one item of the history, with what has become of its coins so far. Its counts
+// are the values of those coins, except DistinctCoins and the counts of a KindRepair; see [MaxAmount].
 type Operation struct {
 	ID             OperationID   `json:"id"`
 	Kind           OperationKind `json:"kind"`
 	Time           time.Time     `json:"time"`
 	IdempotencyKey string        `json:"idempotency_key,omitempty"`
-	CoinCount      int           `json:"coin_count"`
+	// Amount is the value of all its coins, and CoinCount the earlier name of that. DistinctCoins is their number.
+	Amount        int `json:"amount"`
+	CoinCount     int `json:"coin_count"`
+	DistinctCoins int `json:"distinct_coins"`
 	// Pending counts unfinished transfers; for KindSend, the coins not known to be claimed.
 	Pending int `json:"pending"`
 	// Saved counts the coins that this wallet got or repaired; for KindSend, those that it took back.
@@ -54,7 +59,7 @@ type Operation struct {
 	Uncertain int `json:"uncertain,omitempty"`
 	// AlreadyReceived counts the coins that another operation, or another copy of this wallet, got.
 	AlreadyReceived int `json:"already_received,omitempty"`
-	// BalanceChange is the number of coins that the operation has added to the wallet so far; a send
+	// BalanceChange is the value that the operation has added to the wallet so far; a send
 	// removes its coins when they are claimed. Over the history it adds up to Owned, Sent and Rotating of [Balance].
 	BalanceChange int `json:"balance_change"`
 	// ClaimTime is when the wallet last saw a coin of a KindSend claimed, or zero.
@@ -63,6 +68,17 @@ type Operation struct {
 	Coins []CoinID `json:"coins"`
 	// Servers lists the servers that a KindRepair operation fixed.
 	Servers []int `json:"servers,omitempty"`
+	// Price is the [ReceiveRequest.Amount] of a KindReceive, or 0.
+	Price int `json:"price,omitempty"`
+	// IsUnsettled means that a KindReceive is all or nothing, and may still pay change or a refund.
+	IsUnsettled bool `json:"is_unsettled,omitempty"`
+	// IsWithheld is [TransferResult.IsWithheld].
+	IsWithheld bool `json:"is_withheld,omitempty"`
+	// Purpose is set in a KindReceive that has paid something back, and in the KindSend with which
+	// it did. RepaymentID is that send in the receive, and ReceiveID that receive in the send.
+	Purpose     Purpose     `json:"purpose,omitempty"`
+	RepaymentID OperationID `json:"repayment_id,omitempty"`
+	ReceiveID   OperationID `json:"receive_id,omitempty"`
 	// IsUndelivered means that the request had a [Deferral] and no key, and is not marked as reported.
 	IsUndelivered bool `json:"-"`
 }
@@ -84,6 +100,8 @@ type HistoryPage struct {
 	Operations []Operation `json:"operations"`
 	// Next is the Before or After of the next page, or 0 after the last page.
 	Next OperationID `json:"next,omitempty"`
+	// Unit is the fleet's, or zero.
+	Unit fleet.Unit `json:"unit,omitzero"`
 	// RestoreUnfinished means that the history may lack the coins that the restore finds; see [ErrRestoreUnfinished].
 	RestoreUnfinished bool `json:"restore_unfinished,omitempty"`
 }
@@ -92,7 +110,7 @@ type HistoryPage struct {
 // ID that it got as After misses no operation: if a restore has lost that one, the error is a [CursorError].
 // The other error to expect is [ErrInvalidRequest].
 func (w *Wallet) History(query HistoryQuery) (HistoryPage, error) {
-	page := HistoryPage{Operations: []Operation{}, RestoreUnfinished: w.client.IsRestoring()}
+	page := HistoryPage{Operations: []Operation{}, Unit: w.Fleet().GetUnit(), RestoreUnfinished: w.client.IsRestoring()}
 	cursor, isAscending := max(query.Before, query.After), query.IsAscending || query.After != 0
 	if isAscending && query.Before != 0 {
 		return page, fmt.Errorf("%w: before is set in an ascending query, expected after", ErrInvalidRequest)
@@ -130,17 +148,23 @@ func buildOperationError(id OperationID) error {
 }
 
 func convertOperation(operation *walletstore.Operation) Operation {
+	amounts := operation.SumAmounts()
 	converted := Operation{
 		ID: OperationID(operation.ID), Kind: OperationKind(operation.Kind.String()), Time: operation.Time,
-		IdempotencyKey: operation.Key, CoinCount: operation.CountCoins(), Servers: listServers(operation.Servers),
+		IdempotencyKey: operation.Key, DistinctCoins: operation.CountCoins(), Servers: listServers(operation.Servers),
 		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime, IsUndelivered: operation.ReportState >= walletstore.DeliveryDue,
-		AlreadyReceived: operation.StatusCounts[walletstore.StatusAdopted],
-		Pending:         operation.StatusCounts[walletstore.StatusOpen],
-		Saved:           operation.StatusCounts[walletstore.StatusSaved],
-		Taken:           operation.StatusCounts[walletstore.StatusGone] + operation.StatusCounts[walletstore.StatusInvalid],
-		Invalid:         operation.StatusCounts[walletstore.StatusInvalid],
+		AlreadyReceived: amounts[walletstore.StatusAdopted],
+		Pending:         amounts[walletstore.StatusOpen],
+		Saved:           amounts[walletstore.StatusSaved],
+		Taken:           amounts[walletstore.StatusGone] + amounts[walletstore.StatusInvalid],
+		Invalid:         amounts[walletstore.StatusInvalid],
 		Uncertain:       operation.UncertainCount,
 		Coins:           make([]CoinID, min(len(operation.Coins), MaxOperationCoins)),
+	}
+	converted.Amount = converted.AlreadyReceived + converted.Pending + converted.Saved + converted.Taken
+	converted.CoinCount = converted.Amount
+	if operation.Repayment != nil {
+		converted.addRepayment(operation)
 	}
 	for index := range converted.Coins {
 		converted.Coins[index] = CoinID(operation.Coins[index].Coin)

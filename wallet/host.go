@@ -339,7 +339,7 @@ func (h *Host) Run(ctx context.Context) error {
 
 // resumeTransfers loads the wallets with pending transfers, which then stay in memory until those end.
 func (h *Host) resumeTransfers(ctx context.Context) {
-	for numbers := h.selectAccounts(func(a *walletstore.Account) bool { return a.IntentCount > 0 }); ; {
+	for numbers := h.selectAccounts(hasUnfinishedTransfers); ; {
 		var firstErr error
 		numbers = slices.DeleteFunc(numbers, func(number uint32) bool {
 			if ctx.Err() != nil {
@@ -358,6 +358,10 @@ func (h *Host) resumeTransfers(ctx context.Context) {
 	}
 }
 
+func hasUnfinishedTransfers(a *walletstore.Account) bool {
+	return a.IntentCount > 0 || a.GetAmounts().Reserved > 0
+}
+
 // setRunning starts or stops the background work of the wallets, and reports whether that was a change.
 func (h *Host) setRunning(isRunning bool) bool {
 	h.lifecycleMutex.Lock()
@@ -368,7 +372,7 @@ func (h *Host) setRunning(isRunning bool) bool {
 	h.isRunning = isRunning
 	h.visitLoadedWallets(func(w *Wallet) {
 		if isRunning {
-			w.client.Start()
+			w.startBackgroundWork()
 		} else {
 			w.client.Stop()
 		}

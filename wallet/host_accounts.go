@@ -40,7 +40,7 @@ func (h *Host) loadWallet(number uint32) (*Wallet, error) {
 		return newWallet(h, store, entries), nil
 	})
 	if err == nil && h.isRunning {
-		w.client.Start()
+		w.startBackgroundWork()
 	}
 	return w, err
 }

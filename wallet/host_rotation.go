@@ -63,7 +63,7 @@ func (h *Host) RotateRestoredCoins(ctx context.Context) (total HostRotation, err
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.add(result)
-			if err == nil && result.Saved+result.Taken < len(result.Coins) {
+			if err == nil && result.Pending+result.AlreadyReceived+result.Invalid+result.Uncertain > 0 {
 				err = result.Err()
 			}
 			if err == nil || errors.Is(err, ErrAccountClosed) {

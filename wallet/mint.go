@@ -1,14 +1,20 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/denomination"
 	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/textinput"
@@ -18,8 +24,11 @@ import (
 type MintRequest struct {
 	// KeyPath is the fleet's private mint key file. A repeat reads it only to replace IDs that another mint has won.
 	KeyPath string
-	// Count is at most MaxPaymentCoins.
-	Count int
+	// Amount is the value of the new coins, of which there are at most MaxPaymentCoins. Count is its earlier name.
+	Amount, Count int
+	// Denomination is the value of each coin, and divides Amount. With 0, the mint takes 10 coins of each
+	// denomination from the smallest up, as far as Amount allows, and the rest in the fewest coins.
+	Denomination int
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
 	// RestoreID is optional: the [Gap.RestoreID] that was current when the caller created IdempotencyKey.
@@ -30,21 +39,62 @@ type MintRequest struct {
 
 // Mint creates coins with the lowest free IDs in this wallet. Any number of wallets may mint at once: the servers give
 // an ID that two have chosen to one, and the other takes a new ID. If the timeout ends first, [TransferResult.LostIDs]
-// counts those coins, and only a repeat of the mint finishes them. A mint thus never creates more than Count coins,
-// and fewer only if it reports the others as [OutcomeTaken] or [OutcomeInvalid], or as [OutcomeAlreadyReceived]
+// counts those coins, and only a repeat of the mint finishes them. A mint thus never creates more than Amount,
+// and less only if it reports the others as [OutcomeTaken] or [OutcomeInvalid], or as [OutcomeAlreadyReceived]
 // because a copy of this wallet has minted their IDs.
 // The errors to expect are [ErrOtherFleet] and [ErrNoQuorum], after which nothing was minted.
 func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult, error) {
-	if err := checkCoinCount(request.Count); err != nil {
+	amount, values, err := w.planMint(ctx, &request)
+	if err != nil {
 		return TransferResult{}, fmt.Errorf("mint: %w", err)
 	}
 	signer := mintSigner{wallet: w, keyPath: request.KeyPath}
 	defer signer.releaseIDs()
-	c := call{wallet: w, coinCount: request.Count, approve: signer.supplyOffers, replaceIDs: signer.supplyOffers}
+	c := call{wallet: w, coinCount: len(values)}
+	c.approve = func(ctx context.Context, started *operation.Call) error {
+		if err := w.checkCapacity(amount); err != nil {
+			return err
+		}
+		return signer.supplyOffers(ctx, started, values)
+	}
+	c.replaceIDs = func(ctx context.Context, started *operation.Call) error {
+		return signer.supplyOffers(ctx, started, started.ListLostValues())
+	}
 	return c.runTransfer(ctx, operation.Request{
-		Kind: operation.KindMint, Count: request.Count,
+		Kind: operation.KindMint, Count: amount, Denomination: request.Denomination,
 		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
 	}, request.Deferral)
+}
+
+// planMint returns the amount of request, and the value of each of its coins.
+func (w *Wallet) planMint(ctx context.Context, request *MintRequest) (amount int, values []coin.Value, err error) {
+	amount, err = resolveAmount(request.Amount, request.Count)
+	if err := cmp.Or(err, checkAmount("count", amount, 1)); err != nil {
+		return 0, nil, err
+	}
+	servers, value := w.Fleet(), request.Denomination
+	if value > 0 && !slices.Contains(servers.ListDenominations(), value) {
+		servers = w.UpdateFleet(ctx)
+	}
+	stocks := denomination.BuildMix(servers.ListDenominations(), amount)
+	switch unit := servers.GetUnit(); {
+	case value == 0:
+	case !slices.Contains(servers.ListDenominations(), value):
+		return 0, nil, fmt.Errorf("%w: the denomination is %d, expected one of %v smallest units",
+			ErrInvalidRequest, value, servers.ListDenominations())
+	case amount%value != 0:
+		return 0, nil, fmt.Errorf("%w: the amount is %s, expected a multiple of the denomination %s",
+			ErrInvalidRequest, unit.FormatAmount(amount), unit.FormatAmount(value))
+	default:
+		stocks = []denomination.Stock{{Value: value, Count: amount / value}}
+	}
+	if err := checkCoinCount(denomination.CountCoins(stocks)); err != nil {
+		return 0, nil, err
+	}
+	for _, stock := range stocks {
+		values = append(values, slices.Repeat([]coin.Value{coin.NewValue(stock.Value)}, stock.Count)...)
+	}
+	return amount, values, nil
 }
 
 // mintSigner gives one call of Mint its coins.
@@ -62,8 +112,8 @@ func (s *mintSigner) releaseIDs() {
 	s.ids = nil
 }
 
-// supplyOffers signs as many free IDs as started needs.
-func (s *mintSigner) supplyOffers(ctx context.Context, started *operation.Call) (err error) {
+// supplyOffers signs a free ID for each of values.
+func (s *mintSigner) supplyOffers(ctx context.Context, started *operation.Call, values []coin.Value) (err error) {
 	w := s.wallet
 	if s.key == nil {
 		s.key, err = w.loadMintKey(ctx, s.keyPath)
@@ -72,7 +122,7 @@ func (s *mintSigner) supplyOffers(ctx context.Context, started *operation.Call) 
 		return err
 	}
 	s.releaseIDs()
-	s.ids, err = w.findMintIDs(ctx, started.CountNeededIDs())
+	s.ids, err = w.findMintIDs(ctx, values)
 	if err != nil {
 		return err
 	}
@@ -84,24 +134,43 @@ func (s *mintSigner) supplyOffers(ctx context.Context, started *operation.Call) 
 	return nil
 }
 
-// findMintIDs reserves count free IDs in the host. The caller releases what it returns, also with an error.
-func (w *Wallet) findMintIDs(ctx context.Context, count int) ([]coin.ID, error) {
-	diagnosis := w.startDiagnosis(ctx, count)
-	ids, err := awaitResult(ctx, count, func(timeout time.Duration, done func([]coin.ID, error)) client.Cancel {
-		return w.client.FindMintIDs(&w.host.mintReservations, count, timeout, done)
-	})
-	cause := diagnosis.finish(err == nil && ids == nil)
-	if err == nil && ids == nil {
+// findMintIDs reserves in the host a free ID for each of values, and returns them in
+// ascending order. The caller releases what it returns, also with an error.
+func (w *Wallet) findMintIDs(ctx context.Context, values []coin.Value) ([]coin.ID, error) {
+	counts := map[coin.Value]int{}
+	for _, value := range values {
+		counts[value]++
+	}
+	diagnosis := w.startDiagnosis(ctx, len(values))
+	var searches errgroup.Group
+	found := make([][]coin.ID, len(counts))
+	for index, value := range slices.Sorted(maps.Keys(counts)) {
+		search := func(timeout time.Duration, done func([]coin.ID, error)) client.Cancel {
+			return w.client.FindMintIDs(&w.host.mintReservations, value, counts[value], timeout, done)
+		}
+		searches.Go(func() (err error) {
+			found[index], err = awaitResult(ctx, len(values), search)
+			return err
+		})
+	}
+	err := searches.Wait()
+	ids := slices.Concat(found...)
+	slices.Sort(ids)
+	cause := diagnosis.finish(err == nil && len(ids) < len(values))
+	if err == nil && len(ids) < len(values) {
 		err = buildQuorumError("no free coin ID is known", cause, "no ID was signed")
 	}
 	return ids, err
 }
 
 func (w *Wallet) signMints(key ed25519.PrivateKey, ids []coin.ID) []client.Offer {
+	servers := w.Fleet()
 	return buildInParallel(len(ids), func(index int) client.Offer {
-		version := coin.Version{Coin: ids[index]}
-		signature := ed25519.Sign(key, coin.BuildMintMessage(w.Fleet().ID, version.Coin, w.deriveRoot(version.Next())))
-		return client.Offer{Version: version, MintSignature: (*[ed25519.SignatureSize]byte)(signature)}
+		offer := client.Offer{Version: coin.Version{Coin: ids[index]}}
+		offer.Value, _ = servers.GetValueTable().FindValue(offer.Coin)
+		message := coin.BuildValuedMintMessage(servers.ID, offer.Coin, w.deriveRoot(offer.Next()), offer.Value)
+		offer.MintSignature = (*[ed25519.SignatureSize]byte)(ed25519.Sign(key, message))
+		return offer
 	})
 }
 

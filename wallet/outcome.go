@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client/operation"
 )
 
@@ -49,14 +50,25 @@ type TransferResult struct {
 	// IsRepeat means that an earlier call, perhaps in a copy of the wallet, started the transfer.
 	// The counts include the coins that it reported.
 	IsRepeat bool `json:"is_repeat,omitempty"`
-	// The number of coins with each outcome.
+	// The value of the coins with each outcome; see [MaxAmount].
 	Saved           int `json:"saved"`
 	AlreadyReceived int `json:"already_received"`
 	Pending         int `json:"pending"`
 	Taken           int `json:"taken"`
 	Invalid         int `json:"invalid"`
 	Uncertain       int `json:"uncertain,omitempty"`
-	// LostIDs counts the pending coins whose IDs another mint has won. Only a repeat of their mint gives them new ones.
+	// Kept is what an all-or-nothing receive has added to the wallet for good: Saved, less Change or Refund.
+	// It is 0 while a coin is pending, and for every other transfer.
+	Kept int `json:"kept,omitempty"`
+	// Change and Refund are nil unless the receive has paid them. Every repeat returns the same one.
+	Change *Repayment `json:"change,omitempty"`
+	Refund *Repayment `json:"refund,omitempty"`
+	// IsWithheld means that change or a refund is due, and that the receive has paid none because a copy or
+	// an earlier state of the wallet may have. Kept then includes it. Settle with the payer.
+	IsWithheld bool `json:"is_withheld,omitempty"`
+	// Unit is the fleet's, or zero.
+	Unit fleet.Unit `json:"unit,omitzero"`
+	// LostIDs is the value of the pending coins whose IDs another mint has won. Only a repeat of their mint gives them new ones.
 	LostIDs int `json:"lost_ids,omitempty"`
 	// Coins is ascending by ID.
 	Coins []CoinOutcome `json:"coins"`
@@ -67,7 +79,7 @@ type TransferResult struct {
 	replacementErr error
 	// isAccountClosed means that nothing will finish the pending coins.
 	isAccountClosed bool
-	// invalidMintCount counts the invalid coins that were to be minted.
+	// invalidMintCount is the value of the invalid coins that were to be minted.
 	invalidMintCount int
 }
 
@@ -75,6 +87,7 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 	result := TransferResult{
 		ID: OperationID(stored.ID), IsRepeat: stored.IsRepeat, Coins: make([]CoinOutcome, len(stored.Coins)),
 		cause: c.cause, replacementErr: c.replacementErr, isAccountClosed: c.wallet.isClosedAccount(),
+		Unit: c.wallet.Fleet().GetUnit(),
 	}
 	for _, id := range stored.Unreported {
 		result.Unreported = append(result.Unreported, OperationID(id))
@@ -86,53 +99,88 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 	for index, item := range stored.Coins {
 		//safeguard:replace bench-taken-coin-is-not-saved outcomes[item.Status] => outcomes[min(item.Status, operation.StatusSaved)]
 		result.Coins[index] = CoinOutcome{CoinID(item.Coin), outcomes[item.Status]}
+		amount := item.Value.GetAmount()
 		if item.IsUncertain {
 			result.Coins[index].Outcome = OutcomeUncertain
-			result.Uncertain++
+			result.Uncertain += amount
 			continue
 		}
-		*counts[item.Status]++
+		*counts[item.Status] += amount
 		if item.Status == operation.StatusInvalid && item.Generation == 0 {
-			result.invalidMintCount++
+			result.invalidMintCount += amount
 		}
 		if item.NeedsID() {
-			result.LostIDs++
+			result.LostIDs += amount
 		}
+	}
+	if stored.IsAllOrNothing {
+		c.wallet.addRepayment(&result, stored)
 	}
 	slices.SortFunc(result.Coins, func(a, b CoinOutcome) int { return cmp.Compare(a.ID, b.ID) })
 	return result
 }
 
-// Err returns nil if every coin was saved. Otherwise it wraps the first that
+// SumAmount returns the value of all coins of r.
+func (r TransferResult) SumAmount() int {
+	return r.Saved + r.AlreadyReceived + r.Pending + r.Taken + r.Invalid + r.Uncertain
+}
+
+// Err returns nil if every coin was saved, and any change paid. Otherwise it wraps the first that
 // applies of [ErrAccountClosed] or [ErrNoQuorum] for pending coins, [ErrOutcomeUnknown], [ErrSpent],
 // [ErrUnknownCoin] and [ErrAlreadyReceived].
 func (r TransferResult) Err() error {
-	switch total := len(r.Coins); {
+	err := r.findCoinError()
+	switch {
+	case r.IsWithheld && r.Pending == 0:
+		return fmt.Errorf("%w: the receive has saved %s, and has paid no change or refund, because a copy or an "+
+			"earlier state of this wallet may have; settle that with the payer", ErrOutcomeUnknown,
+			r.Unit.FormatAmount(r.Saved))
+	case r.Refund != nil && err != nil:
+		return fmt.Errorf("%w; the other %s were not kept: hand the refund, payment %d, to the payer", err,
+			r.Unit.FormatAmount(r.Refund.Amount), r.Refund.ID)
+	default:
+		return err
+	}
+}
+
+// describePart returns the subject of a sentence about the coins that are worth part of total.
+func describePart(unit fleet.Unit, part, total int) string {
+	if unit == (fleet.Unit{}) {
+		return fmt.Sprintf("%d of %d coins", part, total)
+	}
+	return fmt.Sprintf("coins worth %s of %s", unit.FormatNumber(part), unit.FormatAmount(total))
+}
+
+func (r TransferResult) findCoinError() error {
+	describe := func(part int) string { return describePart(r.Unit, part, r.SumAmount()) }
+	switch {
 	case r.Pending > 0 && r.isAccountClosed:
-		return fmt.Errorf("%w: %d of %d coins were pending then, and may have been transferred; the host's administrator can resume the closed account to find out", ErrAccountClosed, r.Pending, total)
+		return fmt.Errorf("%w: %s were pending then, and may have been transferred; "+
+			"the host's administrator can resume the closed account to find out", ErrAccountClosed, describe(r.Pending))
 	case r.Pending > 0 && r.Pending == r.LostIDs:
 		reason := ""
 		if r.replacementErr != nil {
 			reason = " (" + r.replacementErr.Error() + ")"
 		}
-		return fmt.Errorf("%w: %d of %d coins are pending because another mint won their IDs, and have no new ones yet%s; "+
-			"repeat their mint with the same count and idempotency key", ErrNoQuorum, r.Pending, total, reason)
+		return fmt.Errorf("%w: %s are pending because another mint won their IDs, and have no new ones yet%s; "+
+			"repeat their mint with the same count and idempotency key", ErrNoQuorum, describe(r.Pending), reason)
 	case r.Pending > 0:
-		return buildQuorumError(fmt.Sprintf("%d of %d coins are pending", r.Pending, total), r.cause, "the transfer is stored")
+		return buildQuorumError(describe(r.Pending)+" are pending", r.cause, "the transfer is stored")
 	case r.Uncertain > 0:
-		return fmt.Errorf("%w: %d of %d coins have another owner, and the servers no longer show whether this "+
+		return fmt.Errorf("%w: %s have another owner, and the servers no longer show whether this "+
 			"receive got them first; it did only if a copy or an earlier state of this wallet has spent them",
-			ErrOutcomeUnknown, r.Uncertain, total)
+			ErrOutcomeUnknown, describe(r.Uncertain))
 	case r.Taken > 0:
-		return fmt.Errorf("%w: %d of %d coins have another owner", ErrSpent, r.Taken, total)
+		return fmt.Errorf("%w: %s have another owner", ErrSpent, describe(r.Taken))
 	case r.invalidMintCount > 0:
-		return fmt.Errorf("%w: the servers refused the signatures of %d of %d coins, "+
+		return fmt.Errorf("%w: the servers refused the signatures of %s, "+
 			"because the mint key was replaced first; mint them with the current key",
-			ErrUnknownCoin, r.invalidMintCount, total)
+			ErrUnknownCoin, describe(r.invalidMintCount))
 	case r.Invalid > 0:
-		return fmt.Errorf("%w: %d of %d coins have spend tokens that match no record", ErrUnknownCoin, r.Invalid, total)
+		return fmt.Errorf("%w: %s have spend tokens that match no record", ErrUnknownCoin, describe(r.Invalid))
 	case r.AlreadyReceived > 0:
-		return fmt.Errorf("%w: %d of %d coins were credited earlier and are not new money", ErrAlreadyReceived, r.AlreadyReceived, total)
+		return fmt.Errorf("%w: %s were credited earlier and are not new money", ErrAlreadyReceived,
+			describe(r.AlreadyReceived))
 	}
 	return nil
 }

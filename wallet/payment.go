@@ -1,9 +1,11 @@
 package wallet
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 	"unsafe"
 
 	"example.com/lodestone/fleet"
@@ -14,7 +16,7 @@ import (
 
 // Limits of a payment.
 const (
-	// MaxPaymentCoins is the most coins in one payment or one mint. Its text has 54.4 million characters.
+	// MaxPaymentCoins is the most coins in one payment or one mint. Its text has up to 55 million characters.
 	MaxPaymentCoins = 100_000
 	// MaxTextSize is the largest payment, backup or watch-only export in bytes, white space included.
 	MaxTextSize = armor.MaxTextSize
@@ -26,34 +28,64 @@ const (
 	versionSize     = 8
 	tokenSize       = len(coin.SpendToken{})
 	paymentCoinSize = versionSize + fleet.ServerCount*tokenSize
+	// valuedPaymentVersion is the format version of a payment with a coin that is worth more than 1.
+	valuedPaymentVersion = 2
+	valueSize            = 4
 )
 
 // Payment holds the spend tokens of some coins. Whoever has it can take them,
 // so its text is a secret until the payee has received it.
 type Payment struct {
-	// body is the fleet ID, then each coin's version and tokens, ascending by coin.
+	// body is the fleet ID, then each coin's version and tokens, ascending by coin, and then values.
 	body []byte
+	// values has the stated value of each coin, or is empty if all are 1.
+	values []byte
 }
 
 // ParsePayment decodes the result of [Payment.Encode]. Wrapped lines, UTF-16, mail
 // quoting and surrounding text do not change the result. An error wraps
 // [ErrMalformed] or [ErrTooLarge] and names the cause.
 func ParsePayment(text []byte) (*Payment, error) {
-	body, err := armor.Decode(paymentKind, text)
+	body, version, err := armor.DecodeVersioned(paymentKind, valuedPaymentVersion, text)
 	if err != nil {
 		return nil, err
 	}
-	if len(body) <= fleetIDSize || (len(body)-fleetIDSize)%paymentCoinSize != 0 {
-		return nil, fmt.Errorf("%w: the payment has %d bytes, expected %d plus a multiple of %d", ErrMalformed, len(body), fleetIDSize, paymentCoinSize)
+	coinSize := paymentCoinSize
+	if version == valuedPaymentVersion {
+		coinSize += valueSize
 	}
-	payment := &Payment{body}
-	if err := checkCoinCount(payment.CoinCount()); err != nil {
-		return nil, err
+	if len(body) <= fleetIDSize || (len(body)-fleetIDSize)%coinSize != 0 {
+		return nil, fmt.Errorf("%w: the payment has %d bytes, expected %d plus a multiple of %d", ErrMalformed,
+			len(body), fleetIDSize, coinSize)
 	}
-	if err := checkVersions(paymentKind, payment.CoinCount(), payment.getVersion); err != nil {
+	count := (len(body) - fleetIDSize) / coinSize
+	payment := &Payment{body, body[fleetIDSize+count*paymentCoinSize:]}
+	err = cmp.Or(checkCoinCount(count), checkVersions(paymentKind, count, payment.getVersion), payment.checkValues())
+	if err != nil {
 		return nil, err
 	}
 	return payment, nil
+}
+
+// checkValues returns an error unless p states values that coins can have, in its only encoding.
+func (p *Payment) checkValues() error {
+	var amount int64
+	for field := range slices.Chunk(p.values, valueSize) {
+		value := binary.BigEndian.Uint32(field)
+		if value > coin.MaxValue || !coin.IsDenomination(int(value)) {
+			return fmt.Errorf("%w: the payment states the value %d, which no coin has", ErrMalformed, value)
+		}
+		amount += int64(value)
+	}
+	switch {
+	case amount == int64(p.Len()):
+		return fmt.Errorf("%w: the payment has format version %d, but every value is 1", ErrMalformed,
+			valuedPaymentVersion)
+	case amount > MaxAmount:
+		return fmt.Errorf("%w: the payment's amount is %d, expected at most %d", ErrTooLarge, amount, MaxAmount)
+	default:
+		return nil
+	}
 }
 
 func checkCoinCount(count int) error {
@@ -78,14 +110,20 @@ func checkVersions(kind string, count int, getVersion func(index int) coin.Versi
 
 // buildPayment returns the payment of offers, which are ascending by coin.
 func buildPayment(fleetID fleet.ID, offers []client.Offer) *Payment {
-	body := append(make([]byte, 0, fleetIDSize+len(offers)*paymentCoinSize), fleetID[:]...)
+	body := append(make([]byte, 0, fleetIDSize+len(offers)*(paymentCoinSize+valueSize)), fleetID[:]...)
 	for _, offer := range offers {
 		body = appendVersion(body, offer.Version)
 		for index := range offer.Tokens {
 			body = append(body, offer.Tokens[index][:]...)
 		}
 	}
-	return &Payment{body}
+	coinsEnd := len(body)
+	if slices.ContainsFunc(offers, func(offer client.Offer) bool { return offer.Value != 0 }) {
+		for _, offer := range offers {
+			body = binary.BigEndian.AppendUint32(body, uint32(offer.Value.GetAmount()))
+		}
+	}
+	return &Payment{body, body[coinsEnd:]}
 }
 
 func appendVersion(buffer []byte, version coin.Version) []byte {
@@ -97,13 +135,38 @@ func parseVersion(data []byte) coin.Version {
 }
 
 // Encode returns p as one line of ASCII without a line end.
-func (p *Payment) Encode() []byte { return armor.Encode(paymentKind, p.body) }
+func (p *Payment) Encode() []byte {
+	if len(p.values) > 0 {
+		return armor.EncodeVersion(paymentKind, valuedPaymentVersion, p.body)
+	}
+	return armor.Encode(paymentKind, p.body)
+}
 
 // FleetID returns the fleet that p's coins belong to.
 func (p *Payment) FleetID() fleet.ID { return fleet.ID(p.body) }
 
-// CoinCount returns the value of p. Only [Wallet.Receive] shows whether the coins are unspent.
-func (p *Payment) CoinCount() int { return (len(p.body) - fleetIDSize) / paymentCoinSize }
+// Len returns the number of coins of p.
+func (p *Payment) Len() int { return (len(p.body) - len(p.values) - fleetIDSize) / paymentCoinSize }
+
+// Amount returns the value that p states. [Wallet.PreviewPayment] and [Wallet.Receive] refuse a payment that states
+// another value than the fleet's, and only Receive shows whether the coins are unspent.
+func (p *Payment) Amount() int {
+	amount := p.Len()
+	for index := range len(p.values) / valueSize {
+		amount += p.getValue(index).GetAmount() - 1
+	}
+	return amount
+}
+
+// CoinCount is the earlier name of [Payment.Amount].
+func (p *Payment) CoinCount() int { return p.Amount() }
+
+func (p *Payment) getValue(index int) coin.Value {
+	if len(p.values) == 0 {
+		return 0
+	}
+	return coin.NewValue(int(binary.BigEndian.Uint32(p.values[index*valueSize:])))
+}
 
 // Format prints a placeholder for every verb, so that the tokens cannot reach a log.
 func (Payment) Format(state fmt.State, _ rune) { _, _ = io.WriteString(state, "[payment]") }
@@ -114,10 +177,13 @@ func (p *Payment) getVersion(index int) coin.Version {
 
 // buildOffers returns offers whose tokens share the memory of p, which never changes.
 func (p *Payment) buildOffers() []client.Offer {
-	offers := make([]client.Offer, p.CoinCount())
+	offers := make([]client.Offer, p.Len())
 	for index := range offers {
 		tokens := p.body[fleetIDSize+index*paymentCoinSize+versionSize:][:fleet.ServerCount*tokenSize]
-		offers[index] = client.Offer{Version: p.getVersion(index), Tokens: unsafe.Slice((*coin.SpendToken)(tokens), fleet.ServerCount)}
+		offers[index] = client.Offer{
+			Version: p.getVersion(index), Value: p.getValue(index),
+			Tokens: unsafe.Slice((*coin.SpendToken)(tokens), fleet.ServerCount),
+		}
 	}
 	return offers
 }

@@ -60,7 +60,7 @@ func (h *Host) addPayoutWallet(closed *Wallet) (*Wallet, error) {
 	h.payouts = append(h.payouts, payout)
 	h.wallets.Add(key, payout)
 	if h.isRunning {
-		payout.client.Start()
+		payout.startBackgroundWork()
 	}
 	return payout, nil
 }

@@ -5,27 +5,32 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/protocol/coin"
 )
 
-// ErrWrongAmount means that a payment does not have the required number of coins. The call changed nothing.
+// ErrWrongAmount means that a payment does not have the required amount. The call changed nothing.
 var ErrWrongAmount = errors.New("wrong amount")
 
-// CheckAmount returns an error that wraps [ErrWrongAmount] unless p has exactly
-// requiredCount coins, or requiredCount is 0. A negative one is [ErrInvalidRequest].
+// CheckAmount returns an error that wraps [ErrWrongAmount] unless p is worth exactly
+// requiredCount, or requiredCount is 0. A negative one is [ErrInvalidRequest].
 func (p *Payment) CheckAmount(requiredCount int) error {
 	if requiredCount < 0 {
 		return fmt.Errorf("%w: the required count is %d, expected at least 1", ErrInvalidRequest, requiredCount)
-	} else if requiredCount != 0 && requiredCount != p.CoinCount() {
-		return fmt.Errorf("%w: the payment's coin count is %d, expected %d; no coin was taken", ErrWrongAmount, p.CoinCount(), requiredCount)
+	} else if requiredCount != 0 && requiredCount != p.Amount() {
+		return fmt.Errorf("%w: the payment's amount is %d, expected %d; no coin was taken", ErrWrongAmount,
+			p.Amount(), requiredCount)
 	}
 	return nil
 }
 
-// PaymentPreview is a result of [Wallet.PreviewPayment]. The other counts add up to CoinCount.
+// PaymentPreview is a result of [Wallet.PreviewPayment]. Its counts are values, and add up to Amount.
 type PaymentPreview struct {
+	// Amount is the payment's, as the fleet's ranges confirm it. CoinCount is its earlier name.
+	Amount    int `json:"amount"`
 	CoinCount int `json:"coin_count"`
+	// Unit is the fleet's, or zero.
+	Unit fleet.Unit `json:"unit,omitzero"`
 	// Claimable counts the coins that a quorum shows unspent, with the payment's spend tokens.
 	Claimable int `json:"claimable"`
 	// AlreadyReceived counts the coins that this wallet credited earlier.
@@ -56,7 +61,7 @@ func (p PaymentPreview) Err() error {
 		{p.Pending, ErrPending, "have a transfer in progress"},
 	} {
 		if item.count > 0 {
-			return fmt.Errorf("%w: %d of %d coins %s", item.cause, item.count, p.CoinCount, item.description)
+			return fmt.Errorf("%w: %s %s", item.cause, describePart(p.Unit, item.count, p.Amount), item.description)
 		}
 	}
 	return nil
@@ -64,7 +69,8 @@ func (p PaymentPreview) Err() error {
 
 // PreviewPayment asks the servers whether payment could be received now. It changes
 // nothing and reveals no spend token. It reserves nothing either: the payer can still
-// cancel, so only [Wallet.Receive] pays. The error to expect is [ErrOtherFleet].
+// cancel, so only [Wallet.Receive] pays. The errors to expect are [ErrOtherFleet],
+// [ErrMalformed] for a false value, and [ErrNoQuorum] or [ErrUnknownCoin] for a coin in no known value range.
 func (w *Wallet) PreviewPayment(ctx context.Context, payment *Payment) (PaymentPreview, error) {
 	if payment == nil || payment.body == nil {
 		return PaymentPreview{}, fmt.Errorf("preview: %w: no payment", ErrInvalidRequest)
@@ -73,29 +79,31 @@ func (w *Wallet) PreviewPayment(ctx context.Context, payment *Payment) (PaymentP
 		return PaymentPreview{}, fmt.Errorf("preview: %w", err)
 	}
 	offers := payment.buildOffers()
+	if err := w.verifyValues(ctx, offers); err != nil {
+		return PaymentPreview{}, fmt.Errorf("preview: %w", err)
+	}
 	credits, err := w.operations.FindCredits(offers)
 	if err != nil {
 		return PaymentPreview{}, fmt.Errorf("preview: %w", err)
 	}
 	diagnosis := w.startDiagnosis(ctx, len(offers))
 	defer diagnosis.finish(false)
-	statuses, err := watchClaims(ctx, w.client, buildInParallel(len(offers), func(index int) client.Claim {
-		return client.Claim{Version: offers[index].Version, Root: coin.ComputeRoot(offers[index].Version, offers[index].Tokens)}
-	}))
+	statuses, err := watchClaims(ctx, w.client, buildClaims(offers))
 	if err != nil {
 		return PaymentPreview{}, fmt.Errorf("preview: %w", err)
 	}
-	preview := PaymentPreview{CoinCount: len(statuses)}
+	preview := PaymentPreview{Amount: payment.Amount(), CoinCount: payment.Amount(), Unit: w.Fleet().GetUnit()}
 	counts := [...]*int{
 		client.HealthHealthy: &preview.Claimable, client.HealthFractured: &preview.Claimable, client.HealthPending: &preview.Pending,
 		client.HealthSpent: &preview.Taken, client.HealthUnknownCoin: &preview.Invalid, client.HealthNoQuorum: &preview.NoQuorum,
 	}
-	for _, status := range statuses {
+	for index, status := range statuses {
+		amount := offers[index].Value.GetAmount() // Both ascend by coin.
 		_, isCredited := credits[status.Version]
 		if holding, isHeld := w.client.GetHolding(status.Coin); isCredited || isHeld && holding.Version == status.Next() {
-			preview.AlreadyReceived++
+			preview.AlreadyReceived += amount
 		} else {
-			*counts[status.Health]++
+			*counts[status.Health] += amount
 		}
 	}
 	preview.cause = diagnosis.finish(preview.NoQuorum > 0)

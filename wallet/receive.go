@@ -1,7 +1,9 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"example.com/lodestone/internal/client/operation"
@@ -12,6 +14,14 @@ type ReceiveRequest struct {
 	Payment *Payment
 	// RequiredCount is optional; see [Payment.CheckAmount].
 	RequiredCount int
+	// Amount is optional: the price. A payment of less is refused with [ErrWrongAmount]. For one of more, the result
+	// has the Change, or the call fails with [ErrNoChange] and takes nothing. It implies AllOrNothing.
+	Amount int
+	// AllOrNothing keeps the payment only if every coin is saved. Otherwise the result has the others as its Refund.
+	AllOrNothing bool
+	// RestoreID is optional: the [Gap.RestoreID] that was current when the caller created IdempotencyKey.
+	// It matters to a receive that may pay change or a refund, as it does to a send.
+	RestoreID RestoreID
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize]. Without one, a retry gets [OutcomeAlreadyReceived]
 	// once any call has reported the final outcome.
 	IdempotencyKey string
@@ -24,22 +34,52 @@ type ReceiveRequest struct {
 // idempotency key, or else to one call, however often it is presented to the wallet or its copies. Every copy
 // reports it as saved under that key, so credit once for each key. The errors to expect are
 // [ErrOtherFleet], [ErrBusy], and [ErrPending] while a different payment of one of the coins is pending.
+// A payment that states a false value is [ErrMalformed]. If a coin is in no value range that the wallet knows, it
+// first asks the servers, and may fail with [ErrNoQuorum] or [ErrUnknownCoin].
+//
+// With Amount or AllOrNothing, credit [TransferResult.Kept]. Change or a refund is stored once, when every coin is
+// decided, and only a repeat of the request returns it with its text. Such a receive takes nothing if it cannot get
+// all: it fails with [ErrAlreadyReceived] or [ErrPending] if another request has, or is transferring, a coin.
 //
 // A repeat sends the ballots of the credited coins that the wallet still holds once more. That brings back
 // coins that a check calls [HealthUnknown] after more than 6 rollbacks, unless someone else has taken them since.
 func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferResult, error) {
-	if request.Payment == nil || request.Payment.body == nil {
-		return TransferResult{}, fmt.Errorf("receive: %w: no payment", ErrInvalidRequest)
-	}
-	if err := request.Payment.CheckAmount(request.RequiredCount); err != nil {
+	if err := w.checkReceive(&request); err != nil {
 		return TransferResult{}, fmt.Errorf("receive: %w", err)
 	}
-	if err := checkFleetID("the payment", request.Payment.FleetID(), w.Fleet().ID); err != nil {
-		return TransferResult{}, fmt.Errorf("receive: %w", err)
-	}
-	c := call{wallet: w, coinCount: request.Payment.CoinCount()}
-	return c.runTransfer(ctx, operation.Request{
-		Kind: operation.KindReceive, Key: request.IdempotencyKey,
-		Offers: request.Payment.buildOffers(), Payment: request.Payment.body,
+	offers, isAllOrNothing := request.Payment.buildOffers(), request.AllOrNothing || request.Amount > 0
+	c := call{wallet: w, coinCount: len(offers), approve: func(ctx context.Context, _ *operation.Call) error {
+		if err := w.verifyValues(ctx, offers); err != nil {
+			return err
+		}
+		return w.checkCapacity(request.Payment.Amount())
+	}}
+	result, err := c.runTransfer(ctx, operation.Request{
+		Kind: operation.KindReceive, Offers: offers, Payment: request.Payment.body,
+		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
+		IsAllOrNothing: isAllOrNothing, Price: request.Amount, MaxCoins: MaxPaymentCoins,
 	}, request.Deferral)
+	// After a cancellation or a timeout, the receive may be stored.
+	isAbandoned := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+	if isAllOrNothing && (isAbandoned || result.Pending > 0) {
+		w.requestSettlement()
+	}
+	return result, err
+}
+
+func (w *Wallet) checkReceive(request *ReceiveRequest) error {
+	payment := request.Payment
+	if payment == nil || payment.body == nil {
+		return fmt.Errorf("%w: no payment", ErrInvalidRequest)
+	}
+	if request.Amount != 0 && request.RequiredCount != 0 {
+		return fmt.Errorf("%w: both amount and the required count are set, expected one of them", ErrInvalidRequest)
+	}
+	err := cmp.Or(payment.CheckAmount(request.RequiredCount), checkAmount("amount", request.Amount, 0),
+		checkFleetID("the payment", payment.FleetID(), w.Fleet().ID))
+	if unit := w.Fleet().GetUnit(); err == nil && request.Amount > 0 && payment.Amount() < request.Amount {
+		return fmt.Errorf("%w: the payment is worth %s, expected at least %s; no coin was taken", ErrWrongAmount,
+			unit.FormatAmount(payment.Amount()), unit.FormatAmount(request.Amount))
+	}
+	return err
 }

@@ -13,11 +13,17 @@ import (
 	"example.com/lodestone/internal/walletstore"
 )
 
-// SendRequest names the coins of a payment by exactly one of Count and Coins.
+// SendRequest names the coins of a payment by exactly one of Amount, Count and Coins.
 type SendRequest struct {
-	// Count selects that many of the most recently received coins.
-	Count int
-	Coins []CoinID
+	// Amount selects the fewest coins that are worth exactly that, and of each value the most recently received.
+	// Count is its earlier name.
+	Amount, Count int
+	// MaxAmount is optional: the most that the payment may be worth if no coins are worth exactly Amount. The wallet
+	// then pays as little as it can. Whether the payer gets [SendResult.ChangeDue] back depends on the payee.
+	MaxAmount int
+	// MaxCoins is optional, such as [MaxQRCoins]. A new payment with more coins is refused with [ErrTooLarge].
+	MaxCoins int
+	Coins    []CoinID
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize].
 	IdempotencyKey string
 	// RestoreID is optional: the [Gap.RestoreID] that was current when the caller created IdempotencyKey.
@@ -34,6 +40,10 @@ type SendResult struct {
 	IsRepeat bool
 	// State is what the wallet knows to have become of the payment. Only that of a repeat can differ from PaymentOpen.
 	State PaymentState
+	// ChangeDue is what Payment is worth above the request's Amount. Only the payee can return it.
+	ChangeDue int
+	// Unit is the fleet's, or zero.
+	Unit fleet.Unit
 }
 
 // PaymentState is what has become of a payment.
@@ -56,7 +66,7 @@ const (
 // Send marks coins as sent, durably, and returns their payment. It asks no
 // server. The coins stay in the wallet, and are repaired, until it sees them
 // claimed or [Wallet.Cancel] takes them back. The errors to expect are
-// [ErrInsufficientCoins], [ErrNotOwned], [ErrTooLarge], [ErrBusy] and [ErrOutcomeUnknown].
+// [ErrInsufficientCoins], [ErrNoExactCoins], [ErrNotOwned], [ErrTooLarge], [ErrBusy] and [ErrOutcomeUnknown].
 //
 // During an unfinished restore it first asks the servers which coins are spent, and may return [ErrNoQuorum].
 func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, error) {
@@ -64,22 +74,58 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 	if err != nil {
 		return SendResult{}, fmt.Errorf("send: %w", err)
 	}
+	sent := SendResult{ID: OperationID(result.ID), IsRepeat: result.IsRepeat, Unit: w.Fleet().GetUnit()}
 	if result.IsRepeat {
-		return SendResult{OperationID(result.ID), w.derivePayment(result.Coins), true, findPaymentState(result)}, nil
+		sent.Payment, sent.State = w.derivePayment(result.Coins), findPaymentState(result)
+	} else {
+		w.sends.addOffers(result.Offers)
+		sent.Payment = buildPayment(w.Fleet().ID, result.Offers)
 	}
-	w.sends.addOffers(result.Offers)
-	return SendResult{ID: OperationID(result.ID), Payment: buildPayment(w.Fleet().ID, result.Offers)}, nil
+	if request.MaxAmount != 0 {
+		sent.ChangeDue = sent.Payment.Amount() - request.Amount - request.Count
+	}
+	return sent, nil
+}
+
+// CountPaymentCoins returns the number of coins that a new payment of request would have now. It changes nothing.
+// For a request that would fail it may return any number.
+func (w *Wallet) CountPaymentCoins(request SendRequest) int {
+	amount := request.Amount + request.Count
+	if len(request.Coins) > 0 || w.Fleet().GetUnit() == (fleet.Unit{}) {
+		return max(amount, len(convertIDs(request.Coins)))
+	}
+	return w.client.CountSelection(client.Order{Amount: amount, MaxAmount: request.MaxAmount})
+}
+
+// checkSend returns the amount of request, which is 0 if it names its coins.
+func (w *Wallet) checkSend(request *SendRequest) (int, error) {
+	amount, err := resolveAmount(request.Amount, request.Count)
+	coinCount := len(convertIDs(request.Coins))
+	switch {
+	case err != nil:
+		return 0, err
+	case amount != 0 && coinCount > 0:
+		return 0, fmt.Errorf("%w: both count and coins are set, expected one of them", ErrInvalidRequest)
+	case request.MaxAmount != 0 && (coinCount > 0 || request.MaxAmount < amount):
+		return 0, fmt.Errorf("%w: the maximum amount is %d, expected at least the amount %d, and no named coins",
+			ErrInvalidRequest, request.MaxAmount, amount)
+	case request.MaxCoins < 0:
+		return 0, fmt.Errorf("%w: the maximum of coins is %d, expected at least 1", ErrInvalidRequest, request.MaxCoins)
+	case request.MaxCoins > 0 && coinCount > request.MaxCoins:
+		return 0, fmt.Errorf("%w: %d coins, expected at most %d", ErrTooLarge, coinCount, request.MaxCoins)
+	case coinCount > 0 || w.Fleet().GetUnit() == fleet.Unit{}:
+		return amount, checkCoinCount(amount + coinCount)
+	default:
+		return amount, cmp.Or(checkAmount("the amount", amount, 1), checkAmount("the maximum", request.MaxAmount, 0))
+	}
 }
 
 func (w *Wallet) runSend(ctx context.Context, request SendRequest) (operation.Result, error) {
-	if request.Count != 0 && len(request.Coins) > 0 {
-		return operation.Result{}, fmt.Errorf("%w: both count and coins are set, expected one of them",
-			ErrInvalidRequest)
-	}
-	count := request.Count + len(convertIDs(request.Coins))
-	if err := cmp.Or(checkCoinCount(count), w.Err()); err != nil {
+	amount, err := w.checkSend(&request)
+	if err := cmp.Or(err, w.Err()); err != nil {
 		return operation.Result{}, err
 	}
+	count := min(max(w.CountPaymentCoins(request), 1), MaxPaymentCoins)
 	// The digest of a deferred send has the coins in the caller's order.
 	var ids []coin.ID
 	for _, id := range request.Coins {
@@ -104,7 +150,8 @@ func (w *Wallet) runSend(ctx context.Context, request SendRequest) (operation.Re
 		return nil
 	}}
 	return c.runRequest(ctx, operation.Request{
-		Kind: operation.KindSend, Count: request.Count, IDs: ids,
+		Kind: operation.KindSend, Count: amount, IDs: ids,
+		MaxAmount: request.MaxAmount, MaxCoins: min(cmp.Or(request.MaxCoins, MaxPaymentCoins), MaxPaymentCoins),
 		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
 	}, request.Deferral)
 }
@@ -150,7 +197,7 @@ func (w *Wallet) FindPayment(payment *Payment) (OperationID, error) {
 }
 
 func hasCoinsOf(operation *walletstore.Operation, payment *Payment) bool {
-	isEqual := len(operation.Coins) == payment.CoinCount()
+	isEqual := len(operation.Coins) == payment.Len()
 	for index := 0; index < len(operation.Coins) && isEqual; index++ {
 		isEqual = operation.Coins[index].Version == payment.getVersion(index)
 	}
@@ -159,7 +206,9 @@ func hasCoinsOf(operation *walletstore.Operation, payment *Payment) bool {
 
 func (w *Wallet) derivePayment(coins []operation.Coin) *Payment {
 	return buildPayment(w.Fleet().ID, buildInParallel(len(coins), func(index int) client.Offer {
-		return w.deriveOffer(coins[index].Version)
+		offer := w.deriveOffer(coins[index].Version)
+		offer.Value = coins[index].Value
+		return offer
 	}))
 }
 

@@ -68,11 +68,12 @@ type Wallet struct {
 	store  *walletstore.Store
 	client *client.Client
 	// operations decides what is paid and reported.
-	operations operation.Machine
-	events     eventBroadcaster
-	repairs    repairRecorder
-	taskLocks  taskLocks
-	sends      sendLog
+	operations  operation.Machine
+	events      eventBroadcaster
+	repairs     repairRecorder
+	taskLocks   taskLocks
+	sends       sendLog
+	settlements settlementWorker
 
 	lastTransferSize atomic.Int64
 	// retainedUntil is one more than the latest generation of host.recent that has w.

@@ -69,8 +69,11 @@ func ContainsPrefix(text string) bool { return prefixPattern.MatchString(text) }
 // that string, copies of it, even damaged ones, fragments, and white space, invisible format characters, mail quoting
 // and quoted-printable line breaks within it. An error wraps [ErrMalformed] or
 // [ErrTooLarge] and never quotes the body.
-func Decode(kind string, text []byte) ([]byte, error) {
-	bodies, err := DecodeAll(kind, FirstVersion, text)
+func Decode(kind string, text []byte) ([]byte, error) { return decodeNewest(kind, FirstVersion, text) }
+
+// decodeNewest is Decode for the highest format version up to maxVersion that text has.
+func decodeNewest(kind string, maxVersion int, text []byte) ([]byte, error) {
+	bodies, err := DecodeAll(kind, maxVersion, text)
 	// Choosing one of several would silently drop the others.
 	switch {
 	case len(bodies) == 0:

@@ -33,7 +33,7 @@ const (
 	ExitInsufficientCoins ExitCode = 10
 	// ExitAlreadyReceived means that a payment was credited earlier.
 	ExitAlreadyReceived ExitCode = 11
-	// ExitWrongAmount means that a payment does not have the required number of coins.
+	// ExitWrongAmount means that a payment does not have the required amount.
 	ExitWrongAmount ExitCode = 12
 	// ExitRestoreUnfinished means that the result may lack coins, because a restore was interrupted.
 	ExitRestoreUnfinished ExitCode = 13
@@ -43,6 +43,8 @@ const (
 	ExitOutcomeUnknown ExitCode = 15
 	// ExitUnknownCursor means that the history lacks the operation after which it should be read.
 	ExitUnknownCursor ExitCode = 16
+	// ExitNoExactCoins means that the wallet's coins do not make the amount of a send, or the change of a receive.
+	ExitNoExactCoins ExitCode = 17
 	// ExitInterrupted means that SIGINT or SIGTERM ended the command.
 	ExitInterrupted ExitCode = 130
 )

@@ -99,8 +99,8 @@ func (c *Client) HandleEnvelope(envelope wire.Envelope) {
 }
 
 // Send marks coins as sent and, once that is synced, passes their offers to done
-// in ascending order. The coins are ids or, if ids is nil, the count newest owned
-// coins. It fails with ErrNotOwned, ErrInsufficientCoins, ErrRestoredCoins or ErrUndecided and changes nothing.
+// in ascending order. The coins are ids or, if ids is nil, the newest owned coins
+// worth count. It fails with ErrNotOwned, ErrInsufficientCoins, ErrRestoredCoins or ErrUndecided and changes nothing.
 func (c *Client) Send(ids []coin.ID, count int, reference uint64, done func([]Offer, error)) {
 	c.engine.Lock()
 	defer c.engine.Unlock()
@@ -195,13 +195,6 @@ func (c *Client) GetBalance() Balance {
 	balance := c.engine.Ledger.GetBalance()
 	balance.Suspect = c.engine.Ledger.CountSuspect()
 	return balance
-}
-
-// CountOwned returns Balance.Owned, in constant time.
-func (c *Client) CountOwned() int {
-	c.engine.Lock()
-	defer c.engine.Unlock()
-	return c.engine.Ledger.GetBalance().Owned
 }
 
 // GetHolding returns the held version of coin id. An incoming coin is not held.

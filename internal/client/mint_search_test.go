@@ -14,7 +14,7 @@ import (
 func (f *fakeFleet) findMintIDs(reservations *mint.Reservations, count int, timeout time.Duration) (ids []coin.ID) {
 	f.t.Helper()
 	hasEnded := false
-	f.client.FindMintIDs(reservations, count, timeout, func(found []coin.ID, err error) {
+	f.client.FindMintIDs(reservations, 0, count, timeout, func(found []coin.ID, err error) {
 		ids, hasEnded = found, err == nil
 	})
 	f.runFor(timeout)

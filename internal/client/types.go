@@ -67,6 +67,7 @@ const (
 	EntryRestored    = ledger.EntryRestored
 	EntryRecovery    = ledger.EntryRecovery
 	EntryAuditDue    = ledger.EntryAuditDue
+	EntryReleased    = ledger.EntryReleased
 	EntryKindLimit   = ledger.EntryKindLimit
 )
 

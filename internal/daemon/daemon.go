@@ -234,6 +234,7 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 	if running.node, err = server.NewNode(config); err != nil {
 		return err
 	}
+	running.node.SetValueTable(current.GetValueTable())
 	running.node.ApplySuccession(uint8(current.GetSequence()), current.MintKey, 0)
 	var handler Handler = running.node
 	if p.WrapHandler != nil {

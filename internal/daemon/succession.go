@@ -106,6 +106,7 @@ func (p *process) applyFleet(next *fleet.Fleet) {
 	running.successions.Store(&config.Successions)
 	running.peers.SetKeys(config.Keys, config.Successions)
 	running.appliedFleet.Store(next)
+	running.node.SetValueTable(next.GetValueTable())
 	running.node.ApplySuccession(uint8(next.GetSequence()), next.MintKey, replaced)
 	p.Logger.Info("adopted a succession", "sequence", next.GetSequence(), "fingerprint", next.GetSuccession(next.GetSequence()).GetFingerprint())
 }

@@ -43,6 +43,9 @@ type Options struct {
 	Environment []string
 	// Detach lets servers outlive this process. Otherwise, on Linux, they are killed when it exits.
 	Detach bool
+	// Unit, unless it is zero, is that of a new fleet, which then has Denominations, or else the default ones.
+	Unit          fleet.Unit
+	Denominations []int
 }
 
 // Fleet controls the servers of one fleet directory, whichever process started
@@ -69,6 +72,9 @@ func Create(directory string, options Options) (*Fleet, error) {
 // or empty. Each server directory is complete, so it can move to its own machine.
 func CreateAt(directory string, addresses []fleet.Addresses, options Options) (*Fleet, error) {
 	description, secrets, err := fleet.Generate(addresses)
+	if err == nil && options.Unit != (fleet.Unit{}) {
+		description, err = description.WithValues(options.Unit, options.Denominations)
+	}
 	if err != nil {
 		return nil, err
 	}

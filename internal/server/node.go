@@ -86,6 +86,9 @@ func (n *Node) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) {
 	n.frontend.HandlePeerMessages(from, messages)
 }
 
+// SetValueTable gives n the fleet's value ranges. It precedes the ApplySuccession that adds any.
+func (n *Node) SetValueTable(table coin.ValueTable) { n.writer.transfers.SetValueTable(table) }
+
 // ApplySuccession follows a fleet file with sequence and mintKey, in which the servers of replaced have
 // new keys. The host must already have closed the links of their old keys.
 func (n *Node) ApplySuccession(sequence uint8, mintKey ed25519.PublicKey, replaced quorum.Set) {

@@ -71,9 +71,9 @@ func (c *call) computeDownloadSize(options wallet.BackupOptions) int64 {
 	}
 	var balance wallet.Balance
 	if c.host != nil {
-		balance = c.host.Balance().Balance
+		balance = c.host.CountCoins()
 	} else if c.wallet != nil {
-		balance = c.wallet.Balance()
+		balance = c.wallet.CountCoins()
 	}
 	return downloadBaseSize + int64(countCoins(balance))*downloadSizePerCoin
 }

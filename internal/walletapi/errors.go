@@ -53,6 +53,8 @@ var errorKinds = []errorKind{
 	{wallet.ErrOutcomeUnknown, http.StatusConflict, "outcome_unknown"},
 	{wallet.ErrKeyReused, http.StatusConflict, "idempotency_key_reused"},
 	{wallet.ErrInsufficientCoins, http.StatusConflict, "insufficient_coins"},
+	{wallet.ErrNoExactCoins, http.StatusConflict, "no_exact_coins"},
+	{wallet.ErrNoChange, http.StatusConflict, "no_change"},
 	{wallet.ErrRestoredCoins, http.StatusConflict, "restored_coins"},
 	{wallet.ErrOtherGap, http.StatusConflict, "other_gap"},
 	{wallet.ErrNotOwned, http.StatusConflict, "not_owned"},
@@ -84,6 +86,8 @@ type errorResponse struct {
 	Code    string                 `json:"code"`
 	Result  *wallet.TransferResult `json:"result,omitempty"`
 	Cursor  *wallet.CursorError    `json:"cursor,omitempty"`
+	// LowestAmount is that of a wallet.InexactError.
+	LowestAmount int `json:"lowest_amount,omitempty"`
 }
 
 func classifyError(err error) errorKind {
@@ -113,6 +117,9 @@ func writeError(response http.ResponseWriter, err error) errorKind {
 	body := errorResponse{Message: addRestoredCoinsAdvice(err).Error(), Code: kind.code}
 	if incomplete, ok := errors.AsType[incompleteTransferError](err); ok {
 		body.Result = &incomplete.result
+	}
+	if inexact, ok := errors.AsType[*wallet.InexactError](err); ok {
+		body.LowestAmount = inexact.LowestAmount
 	}
 	body.Cursor, _ = errors.AsType[*wallet.CursorError](err)
 	switch kind.status {

@@ -15,7 +15,7 @@ func ListOperations() (operations []string) {
 		if route.requiresKey {
 			fields = append(fields, keyHeader)
 		}
-		if route.path == "/v1/send" {
+		if route.path == "/v1/send" || route.path == "/v1/receive" {
 			fields = append(fields, restoreIDHeader)
 		}
 		operations = append(operations, strings.Join(append(fields, route.queryParameters...), " "))

@@ -62,7 +62,7 @@ func (c *call) rotateHostCoins() (wallet.HostRotation, error) {
 	if !body.Restored {
 		return wallet.HostRotation{}, buildRequestError("field restored is missing or false, expected true")
 	}
-	if err := c.reserveWork(nil, c.host.Balance().Restored); err != nil {
+	if err := c.reserveWork(nil, c.host.CountCoins().Restored); err != nil {
 		return wallet.HostRotation{}, err
 	}
 	return callWithTimeout(c, func(ctx context.Context, host *wallet.Host) (wallet.HostRotation, error) {

@@ -59,6 +59,8 @@ func newService(options Options) *service {
 
 // call is one request and its response.
 type call struct {
+	// returnsQR adds a QR code to the payment of the response.
+	returnsQR bool
 	*service
 	response http.ResponseWriter
 	request  *http.Request

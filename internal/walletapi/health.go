@@ -18,7 +18,7 @@ func (c *call) readAndReserveCoins() ([]wallet.CoinID, error) {
 	if err != nil {
 		return nil, err
 	}
-	return ids, c.reserveWork(ids, countCoins(c.wallet.Balance()))
+	return ids, c.reserveWork(ids, countCoins(c.wallet.CountCoins()))
 }
 
 func countCoins(balance wallet.Balance) int {
@@ -49,7 +49,7 @@ func (c *call) rotateCoins() (wallet.TransferResult, error) {
 	if err := c.readCoinRequest(&body); err != nil {
 		return wallet.TransferResult{}, err
 	}
-	if err := c.reserveWork(body.Coins, countCoins(c.wallet.Balance())); err != nil {
+	if err := c.reserveWork(body.Coins, countCoins(c.wallet.CountCoins())); err != nil {
 		return wallet.TransferResult{}, err
 	}
 	request := wallet.RotateRequest{Coins: body.Coins, Restored: body.Restored, IdempotencyKey: c.getKey()}

@@ -111,6 +111,7 @@ paths:
       summary: Get an earlier payment again, even if it was claimed or cancelled
       parameters:
         - $ref: "#/components/parameters/OperationID"
+        - {name: qr, in: query, description: "Adds `qr_png`. A payment of more than 5 coins is then `too_large`.", schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Payment"}
         default: {$ref: "#/components/responses/Error"}
@@ -149,7 +150,16 @@ paths:
       summary: Take ownership of a payment's coins
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RestoreID"
         - $ref: "#/components/parameters/RequiredCount"
+        - name: amount
+          in: query
+          description: The price. A payment of less is refused with `wrong_amount`. For one of more, the result has `change`, or the answer is `no_change` and no coin is taken. It implies `all_or_nothing`.
+          schema: {$ref: "#/components/schemas/PositiveAmount"}
+        - name: all_or_nothing
+          in: query
+          description: Unless every coin is saved, the error's `result` has the saved ones as `refund`.
+          schema: {type: boolean}
         - $ref: "#/components/parameters/Timeout"
       requestBody: {$ref: "#/components/requestBodies/Payment"}
       responses:
@@ -497,8 +507,8 @@ components:
     RequiredCount:
       name: required_count
       in: query
-      description: A payment with any other number of coins is refused with `wrong_amount`, and no coin is taken.
-      schema: {type: integer, minimum: 1, maximum: 100000}
+      description: A payment of any other value is refused with `wrong_amount`, and no coin is taken.
+      schema: {$ref: "#/components/schemas/PositiveAmount"}
     Limit:
       {name: limit, in: query, description: The page size., schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
     OperationID:
@@ -556,7 +566,23 @@ components:
     CoinID: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
     CoinList: {type: array, minItems: 1, items: {$ref: "#/components/schemas/CoinID"}}
     OperationID: {type: integer, format: int64, minimum: 1}
-    Count: {type: integer, minimum: 0}
+    Count: {type: integer, format: int64, minimum: 0, description: "In a balance, an operation, a payment, a preview or a transfer's result, a value in the fleet's smallest unit."}
+    PositiveAmount: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991, description: "A value in the fleet's smallest unit: with 2 decimals, 1250 is 12.50."}
+    Unit:
+      type: object
+      description: Absent in a fleet without a unit, whose coins are all worth 1.
+      required: [name, decimals]
+      properties:
+        name: {type: string}
+        decimals: {type: integer, minimum: 0, maximum: 8}
+    Repayment:
+      type: object
+      description: Change or a refund, to hand to the payer. It is a send like any other, and whoever has its text can take the coins.
+      required: [id, amount]
+      properties:
+        id: {$ref: "#/components/schemas/OperationID"}
+        amount: {$ref: "#/components/schemas/PositiveAmount"}
+        payment: {type: string, pattern: "^lodestone-payment-"}
     Generation: {type: integer, format: int64, minimum: 0, description: The number of the coin's ownership changes.}
     ServerList: {type: array, items: {type: integer, minimum: 0, maximum: 24}}
     CoinState:
@@ -583,9 +609,12 @@ components:
 
     SendRequest:
       type: object
-      description: Exactly one of the fields, for at most 100,000 coins.
+      description: Exactly one of `amount`, its earlier name `count`, and `coins`, for at most 100,000 coins. Without exact coins the send overpays as little as it can, up to `max_amount`, or answers `no_exact_coins`.
       properties:
-        count: {type: integer, minimum: 1, maximum: 100000}
+        amount: {$ref: "#/components/schemas/PositiveAmount"}
+        count: {$ref: "#/components/schemas/PositiveAmount"}
+        max_amount: {$ref: "#/components/schemas/PositiveAmount"}
+        qr: {type: boolean, description: "Adds `qr_png`. A new payment of more than 5 coins is then refused with `too_large`."}
         coins: {$ref: "#/components/schemas/CoinList"}
     ReceiveRequest:
       type: object
@@ -634,7 +663,7 @@ components:
       description: Present while a restore is unfinished, so that the result may lack coins or list spent ones. The daemon continues it.
     Balance:
       type: object
-      description: The number of coins in each state. `suspect` counts those, in any state, that are not known to pass on all 25 servers.
+      description: The value of the coins in each state. `suspect` counts the coins, in any state, that are not known to pass on all 25 servers.
       required: [owned, sent, incoming, rotating, suspect]
       properties:
         owned: {$ref: "#/components/schemas/Count"}
@@ -643,6 +672,9 @@ components:
         rotating: {$ref: "#/components/schemas/Count"}
         suspect: {$ref: "#/components/schemas/Count"}
         restored: {type: integer, minimum: 1, description: The owned coins that a forgotten payment may contain. No send takes them.}
+        reserved: {type: integer, minimum: 1, description: The owned coins that an unfinished receive may pay as change or as a refund.}
+        unit: {$ref: "#/components/schemas/Unit"}
+        is_capped: {type: boolean, description: A value is above what this 32-bit daemon can represent.}
         restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
     Coin:
       type: object
@@ -653,6 +685,7 @@ components:
         state: {$ref: "#/components/schemas/CoinState"}
         suspect_servers: {$ref: "#/components/schemas/ServerList"}
         is_restored: {type: boolean, description: A forgotten payment may contain the coin.}
+        value: {type: integer, minimum: 1, description: Absent in a fleet without a unit.}
     CoinPage:
       type: object
       description: The last page has no `next`.
@@ -678,6 +711,14 @@ components:
         kind: {type: string, enum: [send, receive, mint, cancel, rotate, repair, restore, spent]}
         time: {type: string, format: date-time}
         idempotency_key: {type: string}
+        amount: {$ref: "#/components/schemas/Count"}
+        distinct_coins: {type: integer, minimum: 0, description: "The number of coins. `amount`, and its earlier name `coin_count`, is their value."}
+        price: {type: integer, minimum: 1, description: The `amount` parameter of a receive.}
+        is_unsettled: {type: boolean, description: The receive may still pay change or a refund.}
+        is_withheld: {type: boolean, description: As in a TransferResult.}
+        purpose: {type: string, enum: [change, refund], description: "Set in a receive that has paid something back, which has `repayment_id`, and in that send, which has `receive_id`."}
+        repayment_id: {$ref: "#/components/schemas/OperationID"}
+        receive_id: {$ref: "#/components/schemas/OperationID"}
         coin_count: {$ref: "#/components/schemas/Count"}
         pending: {$ref: "#/components/schemas/Count"}
         saved: {$ref: "#/components/schemas/Count"}
@@ -695,13 +736,19 @@ components:
       required: [operations]
       properties:
         operations: {type: array, items: {$ref: "#/components/schemas/Operation"}}
+        unit: {$ref: "#/components/schemas/Unit"}
         next: {$ref: "#/components/schemas/OperationID"}
         restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
 
     Payment:
       type: object
-      required: [id, coin_count, payment]
+      required: [id, amount, coin_count, payment]
       properties:
+        amount: {$ref: "#/components/schemas/PositiveAmount"}
+        change_due: {type: integer, minimum: 1, description: The part of `amount` above the requested one. Only the payee can return it.}
+        notice: {type: string, description: A message for people about `change_due`.}
+        unit: {$ref: "#/components/schemas/Unit"}
+        qr_png: {type: string, format: byte, description: "The QR code of `payment`, as a PNG image."}
         id: {$ref: "#/components/schemas/OperationID"}
         coin_count: {$ref: "#/components/schemas/Count"}
         is_repeat: {type: boolean, description: An earlier request made this payment.}
@@ -711,6 +758,8 @@ components:
       description: The other counts add up to `coin_count`. The payer can still cancel a claimable coin.
       required: [coin_count, claimable, already_received, pending, taken, invalid, no_quorum]
       properties:
+        amount: {$ref: "#/components/schemas/PositiveAmount"}
+        unit: {$ref: "#/components/schemas/Unit"}
         coin_count: {$ref: "#/components/schemas/Count"}
         claimable: {$ref: "#/components/schemas/Count"}
         already_received: {$ref: "#/components/schemas/Count"}
@@ -737,6 +786,11 @@ components:
         taken: {$ref: "#/components/schemas/Count"}
         invalid: {$ref: "#/components/schemas/Count"}
         uncertain: {type: integer, minimum: 0, description: "The coins that this receive may have got, and that a copy or an earlier state of the wallet has then spent."}
+        kept: {type: integer, minimum: 1, description: "What a receive with `amount` or `all_or_nothing` has added for good: `saved`, less `change` or `refund`."}
+        change: {$ref: "#/components/schemas/Repayment"}
+        refund: {$ref: "#/components/schemas/Repayment"}
+        is_withheld: {type: boolean, description: "The receive has paid no change or refund, because a copy or an earlier state of the wallet may have."}
+        unit: {$ref: "#/components/schemas/Unit"}
         coins: {type: array, items: {$ref: "#/components/schemas/CoinOutcome"}}
 
     CoinStatus:
@@ -820,6 +874,7 @@ components:
       required: [events, after, next]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/LogEvent"}}
+        unit: {$ref: "#/components/schemas/Unit"}
         after: {$ref: "#/components/schemas/EventCursor"}
         next: {$ref: "#/components/schemas/EventCursor"}
     Progress:
@@ -853,6 +908,8 @@ components:
             - idempotency_key_reused
             - outcome_unknown
             - insufficient_coins
+            - no_exact_coins
+            - no_change
             - restored_coins
             - other_gap
             - not_owned
@@ -877,6 +934,7 @@ components:
             - token_replaced
         result: {$ref: "#/components/schemas/TransferResult"}
         cursor: {$ref: "#/components/schemas/CursorError"}
+        lowest_amount: {type: integer, minimum: 1, description: "Comes with `no_exact_coins`: the lowest `max_amount` that the wallet can pay."}
 
     CursorError:
       type: object

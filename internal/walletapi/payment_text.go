@@ -21,7 +21,14 @@ func servePayment(getPayment func(*call) (wallet.SendResult, error)) serveFunc {
 		if err = cmp.Or(err, c.checkRevocation()); err != nil {
 			return err
 		}
-		fields, _ := json.Marshal(DescribePayment(sent)) // A PaymentResult has only strings, integers and a Boolean.
+		result := DescribePayment(sent)
+		if c.returnsQR {
+			result.QRImage, err = sent.Payment.EncodeQR()
+		}
+		if err != nil {
+			return err
+		}
+		fields, _ := json.Marshal(result) // A PaymentResult has no value that JSON cannot encode.
 		setWriteDeadline(c.response)
 		c.response.Header().Set("Content-Type", "application/json")
 		for _, part := range [][]byte{fields[:len(fields)-1], []byte(`,"payment":"`), sent.Payment.Encode(), []byte("\"}\n")} {

@@ -90,6 +90,15 @@ func (c *call) getQueryInteger(name string, defaultValue, minimum, maximum uint6
 	return defaultValue, nil
 }
 
+// getQueryBoolean returns false if the request lacks the parameter name.
+func (c *call) getQueryBoolean(name string) (bool, error) {
+	query := c.request.URL.Query()
+	if text := query.Get(name); query.Has(name) && text != "true" && text != "false" {
+		return false, buildRequestError("%s is %.32q, expected true or false", name, text)
+	}
+	return query.Get(name) == "true", nil
+}
+
 // getTimeout returns the request's timeout_ms, or 0 if it has none.
 func (c *call) getTimeout() (time.Duration, error) {
 	milliseconds, err := c.getQueryInteger(timeoutParameter, 0, 1, uint64(maxTimeout.Milliseconds()))

@@ -29,6 +29,7 @@ type route struct {
 // listWalletRoutes returns the routes that act on one wallet.
 func listWalletRoutes() []route {
 	timeout := []string{timeoutParameter}
+	receiveParameters := []string{requiredCountParameter, amountParameter, allOrNothingParameter, timeoutParameter}
 	return []route{
 		{http.MethodGet, "/v1/balance", accessWallet, nil, false, serveJSON((*call).getBalance)},
 		{http.MethodGet, "/v1/gap", accessWallet, nil, false, serveJSON((*call).getGap)},
@@ -37,10 +38,10 @@ func listWalletRoutes() []route {
 		{http.MethodGet, "/v1/history", accessWallet, []string{"before", "after", "limit"}, false, serveJSON((*call).listHistory)},
 		{http.MethodGet, "/v1/history/{id}", accessWallet, nil, false, serveJSON((*call).getOperation)},
 		{http.MethodGet, "/v1/lookup", accessWallet, []string{keyParameter}, false, serveJSON((*call).findOperation)},
-		{http.MethodGet, "/v1/payments/{id}", accessWallet, nil, false, servePayment((*call).getPayment)},
+		{http.MethodGet, "/v1/payments/{id}", accessWallet, []string{qrParameter}, false, servePayment((*call).getPayment)},
 		{http.MethodPost, sendPath, accessWallet, nil, true, servePayment((*call).sendCoins)},
 		{http.MethodPost, "/v1/preview", accessWallet, []string{requiredCountParameter, timeoutParameter}, false, serveJSON((*call).previewPayment)},
-		{http.MethodPost, "/v1/receive", accessWallet, []string{requiredCountParameter, timeoutParameter}, true, serveTransfer((*call).receivePayment)},
+		{http.MethodPost, "/v1/receive", accessWallet, receiveParameters, true, serveTransfer((*call).receivePayment)},
 		{http.MethodPost, "/v1/cancel", accessWallet, timeout, true, serveTransfer((*call).cancelPayment)},
 		{http.MethodPost, "/v1/rotate", accessWallet, timeout, true, serveTransfer((*call).rotateCoins)},
 		{http.MethodPost, "/v1/check", accessWallet, timeout, false, serveJSON((*call).checkCoins)},

@@ -70,5 +70,5 @@ func (c *call) sendHostedCoins() (wallet.SendResult, error) {
 	if err := cmp.Or(c.loadWallet(true), requestErr); err != nil {
 		return wallet.SendResult{}, err
 	}
-	return c.wallet.Send(c.request.Context(), request)
+	return c.runSend(request)
 }

@@ -41,6 +41,8 @@ type AccountSummary struct {
 	RestoreID client.RestoreID
 	// lastID is the highest ID in the history.
 	lastID uint64
+	// amounts is nil if every coin is worth 1 and none is reserved. What it points to never changes.
+	amounts *client.Amounts
 	// The counts are those of a client.Balance.
 	Owned, Sent, Incoming, Rotating, Suspect, Restored uint32
 	IntentCount                                        uint32
@@ -58,17 +60,42 @@ func (s *AccountSummary) GetGap() client.Gap {
 	return client.Gap{RestoreID: s.RestoreID, Cause: s.GapCause, IsOpen: s.IsGapOpen}
 }
 
+func (s *AccountSummary) getBalance() client.Balance {
+	return client.Balance{
+		Owned: int(s.Owned), Sent: int(s.Sent), Incoming: int(s.Incoming), Rotating: int(s.Rotating),
+		Suspect: int(s.Suspect), Restored: int(s.Restored),
+	}
+}
+
+// GetAmounts returns the value of the wallet's coins.
+func (s *AccountSummary) GetAmounts() client.Amounts {
+	if s.amounts == nil {
+		return s.getBalance().GetUnitAmounts()
+	}
+	return *s.amounts
+}
+
+func (s *AccountSummary) isEqual(other AccountSummary) bool {
+	hasEqualAmounts := s.GetAmounts() == other.GetAmounts()
+	other.amounts = s.amounts
+	return hasEqualAmounts && *s == other
+}
+
 func (s *AccountSummary) countHeldCoins() int { return int(s.Owned) + int(s.Sent) + int(s.Rotating) }
 
 func summarizeWallet(h *header, l *ledger.Ledger) AccountSummary {
 	balance, gap, stamps := l.GetBalance(), l.GetGap(), l.GetNewestStamps()
-	return AccountSummary{
+	summary := AccountSummary{
 		Owned: uint32(balance.Owned), Sent: uint32(balance.Sent), Incoming: uint32(balance.Incoming),
 		Rotating: uint32(balance.Rotating), Suspect: uint32(balance.Suspect), Restored: uint32(balance.Restored),
 		IntentCount: uint32(l.CountIntents()), newestStamp: max(stamps.Vote, stamps.Repair),
 		RestoreID: gap.RestoreID, GapCause: gap.Cause, IsGapOpen: gap.IsOpen,
 		IsRestoring: l.IsRestoring(), IsGapMissing: l.IsGapMissing(), IsClosed: h.isClosed, lastID: h.lastID,
 	}
+	if amounts := l.GetAmounts(); amounts != balance.GetUnitAmounts() {
+		summary.amounts = new(amounts)
+	}
+	return summary
 }
 
 // The flags of a row of the catalog, above those of a wallet record.
@@ -77,6 +104,7 @@ const (
 	accountFlagGapOpen
 	accountFlagRestoring
 	accountFlagGapMissing
+	accountFlagAmounts
 )
 
 func (s *AccountSummary) listCounts() [8]*uint32 {
@@ -93,20 +121,26 @@ func encodeAccount(a *Account, hasSummary bool) []byte {
 	}
 	flags |= accountFlagSummary | encodeFlag(a.hasLabels, walletFlagLabels) |
 		encodeFlag(a.IsGapOpen, accountFlagGapOpen) | encodeFlag(a.IsRestoring, accountFlagRestoring) |
-		encodeFlag(a.IsGapMissing, accountFlagGapMissing)
+		encodeFlag(a.IsGapMissing, accountFlagGapMissing) | encodeFlag(a.amounts != nil, accountFlagAmounts)
 	row = append(append(row, flags), a.Seed[:]...)
 	for _, count := range a.listCounts() {
 		row = binary.AppendUvarint(row, uint64(*count))
 	}
 	row = binary.AppendUvarint(row, a.lastID)
-	return append(binary.AppendUvarint(row, uint64(a.RestoreID)), byte(a.GapCause))
+	row = append(binary.AppendUvarint(row, uint64(a.RestoreID)), byte(a.GapCause))
+	if a.amounts != nil {
+		for _, amount := range a.amounts.ListParts() {
+			row = binary.AppendUvarint(row, uint64(*amount))
+		}
+	}
+	return row
 }
 
 // readAccount reverses encodeAccount into a.
 func (d *decoder) readAccount(a *Account) (hasSummary bool) {
 	a.Name = string(d.readBytes())
 	flags := d.readByte()
-	a.IsClosed = flags&walletFlagClosed != 0
+	a.IsClosed, a.amounts = flags&walletFlagClosed != 0, nil
 	if flags&accountFlagSummary == 0 {
 		return false
 	}
@@ -117,13 +151,20 @@ func (d *decoder) readAccount(a *Account) (hasSummary bool) {
 		*count = d.readUint32()
 	}
 	a.lastID, a.RestoreID, a.GapCause = d.readUint64(), client.RestoreID(d.readUint64()), client.GapCause(d.readByte())
+	if flags&accountFlagAmounts != 0 {
+		a.amounts = &client.Amounts{}
+		for _, amount := range a.amounts.ListParts() {
+			*amount = int64(d.readUint64())
+		}
+	}
 	return true
 }
 
 // Totals are the sums over the accounts of a host that are not closed.
 type Totals struct {
-	// Balance, RestoringCount and OpenGapCount omit the damaged accounts.
+	// Balance, Amounts, RestoringCount and OpenGapCount omit the damaged accounts.
 	client.Balance
+	Amounts                                                  client.Amounts
 	AccountCount, DamagedCount, RestoringCount, OpenGapCount int
 }
 
@@ -137,6 +178,7 @@ func (t *Totals) addAccount(a *Account, sign int) {
 		t.DamagedCount += sign
 		return
 	}
+	t.Amounts.AddAmounts(a.GetAmounts(), int64(sign))
 	t.Owned += sign * int(a.Owned)
 	t.Sent += sign * int(a.Sent)
 	t.Incoming += sign * int(a.Incoming)

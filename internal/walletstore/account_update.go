@@ -103,7 +103,7 @@ func (s *Store) appendEntries(t transaction, entries []client.Entry) (err error)
 func (s *Store) takeUpdate() accountUpdate {
 	tracker := &s.account
 	update, summary := tracker.update, summarizeWallet(&s.header, tracker.ledger.Load())
-	update.Number, update.isChanged = uint32(s.number), !tracker.hasSummary || summary != update.AccountSummary
+	update.Number, update.isChanged = uint32(s.number), !tracker.hasSummary || !summary.isEqual(update.AccountSummary)
 	update.setIdentity(s.header.Identity)
 	update.AccountSummary = summary
 	tracker.update, tracker.hasSummary = accountUpdate{Account: update.Account}, true

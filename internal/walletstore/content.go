@@ -19,9 +19,9 @@ type content struct {
 	replaced *Store
 }
 
-// addRemainder adds an operation without coins if the balance changes of the others do not sum to balance.
-func (c *content) addRemainder(balance client.Balance) {
-	balanceChange := balance.Owned + balance.Sent + balance.Rotating
+// addRemainder adds an operation without coins if the balance changes of the others do not sum to amounts.
+func (c *content) addRemainder(amounts client.Amounts) {
+	balanceChange := int(amounts.SumHeld())
 	for _, operation := range c.operations {
 		balanceChange -= operation.BalanceChange
 	}

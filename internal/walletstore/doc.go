@@ -30,7 +30,9 @@
 //     then the number of all its coins with each status, as varints. History pages read it instead.
 //   - 6 catalog (wallet number, 8 bytes): Only under wallet number 2^32 − 1: a hosted wallet's ID as bytes, and a flags
 //     byte: 1 its coins have labels, 2 its account is closed, 4 a summary follows, 8 its gap is open, 16 its restore is
-//     unfinished, 32 that restore lacks its gap. The summary is the seed, 32 bytes; varints of the owned, sent,
+//     unfinished, 32 that restore lacks its gap, 64 the values of the owned, sent, incoming, rotating, restored and
+//     reserved coins end the row, as varints.
+//     The summary is the seed, 32 bytes; varints of the owned, sent,
 //     incoming, rotating, suspect and restored coins, the intents, the newest stamp, the last operation ID and the
 //     restore ID; and the gap's cause byte. A row without a summary has only flag 2.
 //   - 7 incarnations (none): This and the next two are under wallet number 2^32 − 2. A varint for each server; see
@@ -52,7 +54,8 @@
 //     in flight; the varint of the last logged restore ID; and the last logged recovery of each server that has one.
 //
 // The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
-// while it has an open coin; "u" while its report state is not 0; "r", the kind byte and the request digest while it
+// while it has an open coin or is unsettled;
+// "u" while its report state is not 0; "r", the kind byte and the request digest while it
 // has "u" or is an open transfer without a key; for a send, "c", the kind byte and the ID and generation varints
 // of its first coin; and for each coin of a receive, cancel or restore, "v" and the varints of ID / 64 and the spent generation.
 //
@@ -75,8 +78,11 @@
 //   - 4 (Operation): kind byte; if 128 is added to it, a report state byte;
 //     ID varint, Unix time in ms varint, idempotency key bytes, request digest bytes, server
 //     set varint, coin count varint; for each coin: ID varint, generation varint, status byte; claim time in ms or 0,
-//     varint; balance change as a varint of its 64-bit two's complement; if 64 is added to the kind byte, the count of
-//     uncertain coins as a varint; if 16 is added, the restore ID at the start of a mint as a varint
+//     varint; balance change as a varint of its 64-bit two's complement; if 64 is added to the kind byte, the value of the
+//     uncertain coins as a varint; if 16 is added, the restore ID at the start of a mint as a varint; if 32 is added, an
+//     extension: a flags varint, then with flag 1 a summary's value for each status, as varints; and with flag 2 a
+//     repayment: state byte (0 due, 1 none, 2 change, 3 refund, 4 withheld), and varints of the price, the linked
+//     operation's ID, the count of the change's coins, and the ID and generation of each
 //
 //   - 5 (Wallet): ID bytes, empty outside a host; seed, 32 bytes; flags byte: 1 its coins have labels, 2 its account
 //     is closed
@@ -89,14 +95,15 @@
 //     copy or a scan, 9 recreated from a backup, 10 restore progress, 11 restored, 12 server recovery with its horizon
 //     as the stamp, 13 audit due at the stamp, 14 gap with its restore ID as the reference and its cause as the stamp,
 //     15 gap state, whose stamp also has the flags 256 open, 512 open before, 1024 restoring before;
-//     16 move confirmed, 17 a payment of a future generation was refused.
+//     16 move confirmed, 17 a payment of a future generation was refused, 18 reserved, 19 released.
 //     The causes are 1 restore, 2 older copy, 3 copy, 4 unexplained transfer, 5 move.
 //     In kind 7, a stamp is an incarnation number that only the server itself
 //     has stated, and the reference is the epoch of that reply.
 //
 //   - Entry flags: 1 unconfirmed server set varint; 2 reference varint; 4 token count byte and 16 bytes each; 8 mint
 //     signature, 64 bytes; 16 server byte and incarnation count varint; 32 memo, 8 bytes; 64 stamp varint; 128 repair
-//     stamp and repaired server set, varints. These have no field: 256 the coin is restored; 512 it is restored until
+//     stamp and repaired server set, varints; 2048 value varint.
+//     These have no field: 4096 the coin is reserved; 256 the coin is restored; 512 it is restored until
 //     a move is confirmed; 1024 the memo derives from an idempotency key
 //
 //   - Operation kind: 1 send, 2 receive, 3 mint, 4 cancel, 5 rotate, 6 repair, 7 restore, 8 spent by a copy
@@ -108,6 +115,7 @@
 //   - Coin status: 0 open, 1 saved by this wallet, 2 gone to another, 3 saved by another operation or a copy of this
 //     wallet, 4 invalid. If 128 is added to it, the 8-byte memo under which a copy saved the coin follows.
 //     If 64 is added, another mint has won the coin's ID. If 32 is added, the receive may have got the coin.
+//     If 16 is added, the coin's value follows as a varint, after any memo. Otherwise it is 1.
 //
 // A server set has bit *i* for server *i*. An operation ID is the Unix time of its commit in microseconds, or the next
 // free number. If the clock is behind the history, IDs skip ahead by a random part of a second.

@@ -22,6 +22,8 @@ const (
 	flagRestored
 	flagCopied
 	flagMemoDerived
+	flagValue
+	flagReserved
 	flagLimit
 )
 
@@ -43,6 +45,8 @@ func computeFlags(entry *client.Entry) (flags uint64) {
 	set(flagRestored, entry.Mark == ledger.MarkRestored)
 	set(flagCopied, entry.Mark == ledger.MarkCopied)
 	set(flagMemoDerived, entry.IsMemoDerived)
+	set(flagValue, entry.Value != 0)
+	set(flagReserved, entry.IsReserved)
 	return flags
 }
 
@@ -77,6 +81,9 @@ func AppendEntry(buffer []byte, entry *client.Entry) []byte {
 	}
 	if flags&flagRepair != 0 {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(entry.RepairStamp)), uint64(entry.RepairedServers))
+	}
+	if flags&flagValue != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(entry.Value))
 	}
 	return buffer
 }
@@ -125,7 +132,10 @@ func (d *decoder) readEntry() client.Entry {
 	if flags&flagRepair != 0 {
 		entry.RepairStamp, entry.RepairedServers = d.readUint32(), quorum.Set(d.readUint32())
 	}
-	entry.IsMemoDerived = flags&flagMemoDerived != 0
+	if flags&flagValue != 0 {
+		entry.Value = d.readValue()
+	}
+	entry.IsMemoDerived, entry.IsReserved = flags&flagMemoDerived != 0, flags&flagReserved != 0
 	if flags&flagRestored != 0 {
 		entry.Mark = ledger.MarkRestored
 	} else if flags&flagCopied != 0 {

@@ -101,7 +101,7 @@ func (s *Store) addOperationEvent(operation, previous *Operation) {
 	case previous == nil && operation.Kind == KindSend:
 		s.addEvent(Event{Kind: EventOperationStarted, Operation: operation})
 	case !hasOutcome:
-	case previous == nil, operation.StatusCounts != previous.StatusCounts,
+	case previous == nil, operation.StatusCounts != previous.StatusCounts, operation.Repayment != previous.Repayment,
 		operation.BalanceChange != previous.BalanceChange, operation.Key != previous.Key && operation.Key != "":
 		s.addEvent(Event{Kind: EventOperationChanged, Operation: operation})
 	}

@@ -125,7 +125,7 @@ func (d *Database) IsKeyAbsent(number uint32, key string) bool {
 	return err == nil && len(ids) == 0 && len(*d.lostKeys.Load()) == 0
 }
 
-// ListOpenOperations returns, oldest first, the synced operations that have a coin with StatusOpen.
+// ListOpenOperations returns, oldest first, the synced operations for which IsOpen is true.
 func (s *Store) ListOpenOperations() ([]*Operation, error) { return s.findOperations(termOpen) }
 
 // FindOperationsByFirstCoin returns, oldest first, the synced operations of kind that

@@ -52,7 +52,7 @@ func listTerms(o *Operation) []string {
 
 // listHeadTerms returns listTerms without the credit terms, which are many and never change.
 func listHeadTerms(o *Operation) (terms []string) {
-	if o.StatusCounts[StatusOpen] > 0 {
+	if o.IsOpen() {
 		terms = append(terms, termOpen)
 	}
 	if o.IsUnreported() {

@@ -69,8 +69,16 @@ const hasLostRaceFlag = 0x40
 // isUncertainFlag in the status byte of a coin is its IsUncertain.
 const isUncertainFlag = 0x20
 
+// hasValueFlag in the status byte of a coin means that its Value follows, after any Memo.
+const hasValueFlag = 0x10
+
+// hasExtensionFlag in the kind byte means that the result of appendExtension ends the record, after any RestoreID.
+const hasExtensionFlag = 0x20
+
 func appendOperation(buffer []byte, operation *Operation) []byte {
-	kindByte := byte(operation.Kind) | encodeFlag(operation.RestoreID != 0, hasRestoreIDFlag)
+	extensionFlags := computeExtensionFlags(operation)
+	kindByte := byte(operation.Kind) | encodeFlag(operation.RestoreID != 0, hasRestoreIDFlag) |
+		encodeFlag(extensionFlags != 0, hasExtensionFlag)
 	if operation.UncertainCount > 0 {
 		kindByte |= hasUncertainCountFlag
 	}
@@ -86,11 +94,14 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(operation.Coins)))
 	for _, item := range operation.Coins {
 		status := byte(item.Status) | encodeFlag(item.HasLostRace, hasLostRaceFlag) |
-			encodeFlag(item.IsUncertain, isUncertainFlag)
+			encodeFlag(item.IsUncertain, isUncertainFlag) | encodeFlag(item.Value != 0, hasValueFlag)
 		if item.Memo == (coin.Memo{}) {
 			buffer = append(appendVersion(buffer, item.Version), status)
 		} else {
 			buffer = append(append(appendVersion(buffer, item.Version), status|hasMemoFlag), item.Memo[:]...)
+		}
+		if item.Value != 0 {
+			buffer = binary.AppendUvarint(buffer, uint64(item.Value))
 		}
 	}
 	buffer = binary.AppendUvarint(appendTime(buffer, operation.ClaimTime), uint64(operation.BalanceChange))
@@ -99,6 +110,9 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	}
 	if operation.RestoreID != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(operation.RestoreID))
+	}
+	if extensionFlags != 0 {
+		buffer = appendExtension(buffer, extensionFlags, operation)
 	}
 	return buffer
 }
@@ -122,6 +136,9 @@ func (d *decoder) readOperationHead(kind OperationKind) *Operation {
 			item.Status &^= hasMemoFlag
 			d.readFull(item.Memo[:])
 		}
+		if item.Status&hasValueFlag != 0 {
+			item.Status, item.Value = item.Status&^hasValueFlag, d.readValue()
+		}
 		if d.require(item.Status < statusLimit); d.err != nil {
 			break
 		}
@@ -136,13 +153,17 @@ func (d *decoder) readOperation() *Operation {
 		state = ReportState(d.readByte())
 		d.require(state < reportStateLimit)
 	}
-	operation := d.readOperationHead(OperationKind(kindByte &^ (hasReportStateFlag | hasUncertainCountFlag | hasRestoreIDFlag)))
+	const flags = hasReportStateFlag | hasUncertainCountFlag | hasRestoreIDFlag | hasExtensionFlag
+	operation := d.readOperationHead(OperationKind(kindByte &^ flags))
 	operation.ReportState, operation.ClaimTime, operation.BalanceChange = state, d.readTime(), int(d.readUint64())
 	if kindByte&hasUncertainCountFlag != 0 {
-		operation.UncertainCount = int(d.readUint32())
+		operation.UncertainCount = int(d.readUint64())
 	}
 	if kindByte&hasRestoreIDFlag != 0 {
 		operation.RestoreID = client.RestoreID(d.readUint64())
+	}
+	if kindByte&hasExtensionFlag != 0 {
+		d.readExtension(operation)
 	}
 	return operation
 }

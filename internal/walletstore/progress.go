@@ -53,7 +53,7 @@ type statusRun struct {
 
 func appendProgress(buffer []byte, operation *Operation) []byte {
 	totals := *operation
-	totals.Coins = nil
+	totals.Coins, totals.Repayment = nil, nil
 	buffer = appendOperation(buffer, &totals)
 	for coins := operation.Coins; len(coins) > 0; {
 		first, length := coins[0], 1

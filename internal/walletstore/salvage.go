@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/rowstore"
@@ -136,12 +137,27 @@ func (s *Store) salvage() (*content, error) {
 	replayed := replayEntries(&s.Seed, slices.Values(entries))
 	if salvaged.entries = replayed.GetEntries(); isLedgerDamaged || isHistoryDamaged {
 		salvaged.endTransfersWithoutIntents()
-		salvaged.addRemainder(replayed.GetBalance())
+		salvaged.withholdRepayments()
+		amounts, _ := replayed.GetAmounts()
+		salvaged.addRemainder(amounts)
 		if s.database.IsHost {
 			salvaged.unconfirmCoins()
 		}
 	}
 	return &salvaged, nil
+}
+
+// withholdRepayments ends the reservations of c, and settles its receives without a payment.
+// Damage may have removed such a receive, its reservations, or the send that it has made.
+func (c *content) withholdRepayments() {
+	for index := range c.entries {
+		c.entries[index].IsReserved = false
+	}
+	for _, record := range c.operations {
+		if record.IsUnsettled() {
+			record.Repayment = &operation.Repayment{State: operation.RepaymentWithheld, Price: record.Repayment.Price}
+		}
+	}
 }
 
 // unconfirmCoins makes every server unconfirmed for the held coins of c. The
@@ -165,8 +181,11 @@ func (d *decoder) readLedgerRow() (entries []client.Entry) {
 // The restore then removes any coin whose spend is in neither.
 func completeEntries(entries []client.Entry, operations []*Operation) []client.Entry {
 	sent := slices.DeleteFunc(slices.Clone(entries), func(entry client.Entry) bool { return entry.Kind != client.EntrySent })
-	addHolding := func(version coin.Version) {
-		entries = append(entries, client.Entry{Kind: client.EntryAdopted, Version: version, UnconfirmedServers: quorum.Size(coin.MaxServers).All()})
+	addHolding := func(version coin.Version, value coin.Value) {
+		entries = append(entries, client.Entry{
+			Kind: client.EntryAdopted, Version: version, Value: value,
+			UnconfirmedServers: quorum.Size(coin.MaxServers).All(),
+		})
 	}
 	for _, operation := range operations {
 		isIncoming := operation.Kind == KindReceive || operation.Kind == KindMint
@@ -174,11 +193,11 @@ func completeEntries(entries []client.Entry, operations []*Operation) []client.E
 			switch {
 			case operation.Kind == KindRepair:
 			case item.Status.IsCredit():
-				addHolding(operation.GetSpentVersion(index).Next())
+				addHolding(operation.GetSpentVersion(index).Next(), item.Value)
 			case item.Status == StatusGone && !isIncoming:
 				entries = append(entries, client.Entry{Kind: client.EntrySpent, Version: item.Version})
 			case item.Status == StatusOpen && operation.Kind == KindSend:
-				addHolding(item.Version)
+				addHolding(item.Version, item.Value)
 				sent = append(sent, client.Entry{Kind: client.EntrySent, Version: item.Version})
 			}
 		}

@@ -227,7 +227,7 @@ func (s *Store) write(t transaction, changes []change) (err error) {
 	}
 	for _, write := range batch.Writes {
 		if write.Previous == nil {
-			write.Record.ID = s.ids.generateID(now, s.header.lastID)
+			write.AssignID(s.ids.generateID(now, s.header.lastID))
 			s.header.lastID = write.Record.ID
 		}
 		s.tagKeyChange(t, write.Record, write.Previous)

@@ -16,8 +16,7 @@ func (t transaction) putSummaryRow(number walletNumber, operation *Operation) er
 }
 
 func appendSummary(buffer []byte, operation *Operation) []byte {
-	summary := *operation
-	summary.Coins = summary.Coins[:min(len(summary.Coins), MaxSummaryCoins)]
+	summary := operation.Truncate(MaxSummaryCoins)
 	buffer = appendOperation(buffer, &summary)
 	for _, count := range operation.StatusCounts {
 		buffer = binary.AppendUvarint(buffer, uint64(count))

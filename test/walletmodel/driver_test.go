@@ -79,7 +79,9 @@ func (d *libraryDriver) attemptRequest(r *request, f fault) (result wallet.Trans
 	if r.isCancel() {
 		result, err = w.Cancel(ctx, wallet.CancelRequest{PaymentID: r.paymentID, IdempotencyKey: r.key})
 	} else {
-		result, err = w.Receive(ctx, wallet.ReceiveRequest{Payment: must(wallet.ParsePayment(r.text)), IdempotencyKey: r.key})
+		result, err = w.Receive(ctx, wallet.ReceiveRequest{
+			Payment: must(wallet.ParsePayment(r.text)), IdempotencyKey: r.key, Amount: r.price,
+		})
 	}
 	if err != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, wallet.ErrClosed) || errors.Is(err, wallet.ErrPending)) {
 		err = errNoAnswer
@@ -106,6 +108,9 @@ func (d commandDriver) attemptRequest(r *request, f fault) (result wallet.Transf
 	if r.key != "" {
 		arguments = append(arguments, "--idempotency-key", r.key)
 	}
+	if r.price != 0 {
+		arguments = append(arguments, "--amount", fmt.Sprint(r.price))
+	}
 	var stdout, stderr bytes.Buffer
 	command := exec.Command(os.Args[0], append(arguments, "--json", "--dir", d.directory, "--timeout", (f.getTimeout()/4).String())...)
 	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(r.text), &stdout, &stderr
@@ -116,7 +121,7 @@ func (d commandDriver) attemptRequest(r *request, f fault) (result wallet.Transf
 	exitCode := cli.ExitCode(command.ProcessState.ExitCode())
 	isInterrupted := !command.ProcessState.Exited() || exitCode == cli.ExitInterrupted
 	switch hasResult := json.Unmarshal(stdout.Bytes(), &result) == nil; {
-	case hasResult && (isInterrupted || (exitCode == 0) == (result.Saved == len(r.coins))):
+	case hasResult && (isInterrupted || (exitCode == 0) == r.isSaved(result)):
 		return result, nil
 	case !hasResult && (isInterrupted || exitCode == cli.ExitPending || f.kind == faultTimeout && exitCode == cli.ExitNoQuorum):
 		return result, errNoAnswer
@@ -158,6 +163,9 @@ func (d *httpDriver) attemptRequest(r *request, f fault) (wallet.TransferResult,
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	url := fmt.Sprintf("%s/v1/%s?timeout_ms=%d", d.url, route, max(f.getTimeout().Milliseconds(), 1))
+	if r.price != 0 {
+		url += fmt.Sprint("&amount=", r.price)
+	}
 	call := must(http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(must(json.Marshal(body)))))
 	call.Header = http.Header{"Authorization": {"Bearer " + d.token}, "Idempotency-Key": {r.key}}
 	defer f.schedule(faultCancel, cancel)()
@@ -174,9 +182,9 @@ func (d *httpDriver) attemptRequest(r *request, f fault) (wallet.TransferResult,
 	switch {
 	case err != nil && f.kind >= faultCancel, answer.Code == "timeout", answer.Code == "transfer_pending":
 		return answer.TransferResult, errNoAnswer
-	case err != nil, response.StatusCode == http.StatusOK && answer.Saved == len(r.coins):
+	case err != nil, response.StatusCode == http.StatusOK && r.isSaved(answer.TransferResult):
 		return answer.TransferResult, err
-	case answer.Result != nil && answer.Result.Saved < len(r.coins) && (response.StatusCode >= 500) == (answer.Result.Pending > 0):
+	case answer.Result != nil && !r.isSaved(*answer.Result) && (response.StatusCode >= 500) == (answer.Result.Pending > 0):
 		return *answer.Result, nil
 	default:
 		return answer.TransferResult, fmt.Errorf("status %d with the body %+v", response.StatusCode, answer)

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/cli/servercmd"
 	"example.com/lodestone/internal/cli/walletcmd"
@@ -41,8 +42,9 @@ func must[Value any](value Value, err error) Value {
 	return value
 }
 
-func startFleet(t *testing.T) *localfleet.Fleet {
-	servers := must(localfleet.Create(filepath.Join(t.TempDir(), "fleet"), localfleet.Options{}))
+// startFleet returns a running fleet with unit, which may be zero.
+func startFleet(t *testing.T, unit fleet.Unit) *localfleet.Fleet {
+	servers := must(localfleet.Create(filepath.Join(t.TempDir(), "fleet"), localfleet.Options{Unit: unit}))
 	t.Cleanup(func() { _ = servers.Close() })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -51,12 +53,13 @@ func startFleet(t *testing.T) *localfleet.Fleet {
 }
 
 func TestAnswersMatchTheModel(t *testing.T) {
-	servers := startFleet(t)
+	servers := startFleet(t, fleet.Unit{Name: "USD", Decimals: 2})
 	for name, newDriver := range map[string]func(directory string) driver{
 		"library": func(directory string) driver { return &libraryDriver{directory: directory} },
 		"command": func(directory string) driver { return commandDriver{directory} },
 		"http":    func(directory string) driver { return &httpDriver{directory: directory} },
 	} {
+		t.Run(name+" with change", func(t *testing.T) { runRepaymentSchedule(t, servers, newDriver) })
 		t.Run(name, func(t *testing.T) {
 			s := newSchedule(t, servers, newDriver)
 			s.requiresKey = name == "http"

@@ -16,6 +16,8 @@ type request struct {
 	text      []byte
 	paymentID wallet.OperationID
 	coins     []wallet.CoinID
+	// price, unless it is 0, makes a receive pay change or a refund.
+	price int
 	// isForged means that text has wrong spend tokens.
 	isForged bool
 	// mayBeForgotten means that the coins may have moved on, and that the wallet's open gap may hide this key.
@@ -32,6 +34,11 @@ func (r *request) String() string {
 
 func (r *request) isCancel() bool { return r.text == nil }
 func (r *request) isFinal() bool  { return len(r.outcomes) == len(r.coins) }
+
+// isSaved reports whether result has saved every coin of r.
+func (r *request) isSaved(result wallet.TransferResult) bool {
+	return len(result.Coins) == len(r.coins) && result.Saved == result.SumAmount()
+}
 
 // sharesKey reports whether other is r, or the request that r repeats under its key after a restore.
 func (r *request) sharesKey(other *request) bool {

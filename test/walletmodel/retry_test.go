@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/localfleet"
 	"example.com/lodestone/wallet"
 )
@@ -266,7 +267,7 @@ func (s *scenario) checkRestoredCopy() {
 
 // TestRetriesTakeEffectAndAreReportedOnce interrupts a request, and then mixes its retries with resume, restarts, backups and concurrent calls.
 func TestRetriesTakeEffectAndAreReportedOnce(t *testing.T) {
-	servers := startFleet(t)
+	servers := startFleet(t, fleet.Unit{})
 	other := must(wallet.Create(t.Context(), t.TempDir(), servers.Description, wallet.Options{}))
 	defer other.Close()
 	const receive, mint, send, cancel, rotate = wallet.KindReceive, wallet.KindMint, wallet.KindSend, wallet.KindCancel, wallet.KindRotate

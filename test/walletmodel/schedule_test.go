@@ -45,7 +45,8 @@ func newSchedule(t *testing.T, servers *localfleet.Fleet, newDriver func(directo
 	for index := range walletCount {
 		directory := t.TempDir()
 		w := must(wallet.Create(t.Context(), directory, servers.Description, wallet.Options{}))
-		must(0, errors.Join(must(w.Mint(t.Context(), wallet.MintRequest{KeyPath: servers.GetMintKeyPath(), Count: initialCoinCount})).Err(), w.Close()))
+		request := wallet.MintRequest{KeyPath: servers.GetMintKeyPath(), Count: initialCoinCount, Denomination: 1}
+		must(0, errors.Join(must(w.Mint(t.Context(), request)).Err(), w.Close()))
 		s.setDirectory(index, directory)
 		s.coinCounts[index] = initialCoinCount
 	}
@@ -166,6 +167,15 @@ func (s *schedule) attemptRequest(m *paymentModel, r *request, f fault) {
 	if r.key == "" && r.isFinal() {
 		return
 	}
+	result, err := s.makeAttempt(r, f)
+	if !errors.Is(err, errNoAnswer) {
+		s.requireSuccess(r, err)
+		s.requireSuccess(r, m.recordAnswer(r, result))
+	}
+}
+
+// makeAttempt runs r under f, and adapts the delay of the next faults.
+func (s *schedule) makeAttempt(r *request, f fault) (wallet.TransferResult, error) {
 	s.attemptCount++
 	result, err := s.drivers[r.walletIndex].attemptRequest(r, f)
 	if errors.Is(err, errNoAnswer) || result.Pending > 0 {
@@ -174,10 +184,7 @@ func (s *schedule) attemptRequest(m *paymentModel, r *request, f fault) {
 	} else if f.kind != faultNone && !result.IsRepeat && result.ID != 0 {
 		s.maxFaultDelay -= s.maxFaultDelay / 5
 	}
-	if !errors.Is(err, errNoAnswer) {
-		s.requireSuccess(r, err)
-		s.requireSuccess(r, m.recordAnswer(r, result))
-	}
+	return result, err
 }
 
 func (s *schedule) restoreWallet(m *paymentModel, walletIndex int, backup []byte) {

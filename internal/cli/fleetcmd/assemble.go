@@ -50,12 +50,13 @@ func deriveMintPublicFile(privatePath, publicPath string) error {
 
 func newAssembleCommand() *cobra.Command {
 	var mintPublicPath, outputPath string
+	var values valueFlags
 	command := &cobra.Command{
 		Use:   "assemble --mint-public FILE SERVER_FILE...",
 		Short: "Build a fleet file from 25 operators' public halves",
 		Long: `Build a fleet file from the server.toml of each of 25 servers; their order gives
-the server indexes. The same files in the same order give the same fleet ID,
-so every operator can check the result.
+the server indexes. The same files in the same order, with the same unit and
+denominations, give the same fleet ID, so every operator can check the result.
 
 Exit codes: 0 written, or the output already has that content; 1 the output has
 other content, or a file is unreadable; 2 usage; 7 a file is invalid or private,
@@ -63,7 +64,14 @@ or two servers share a key or an address.`,
 		Example: "  lodestone fleet assemble --mint-public mint/mint-public.toml --output fleet.toml public/*.toml",
 		Args:    cobra.ExactArgs(fleet.ServerCount),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			unit, denominations, err := values.parseValues(command, fleet.Unit{})
+			if err != nil {
+				return err
+			}
 			assembled, err := assembleFleet(mintPublicPath, arguments)
+			if err == nil && unit != (fleet.Unit{}) {
+				assembled, err = assembled.WithValues(unit, denominations)
+			}
 			if err != nil {
 				return servercmd.ClassifyError(err)
 			}
@@ -77,6 +85,7 @@ or two servers share a key or an address.`,
 	}
 	command.Flags().StringVar(&mintPublicPath, "mint-public", "", "`file` with the mint key's public half")
 	command.Flags().StringVarP(&outputPath, "output", "o", serverdir.FleetFileName, "new fleet `file`")
+	values.addFlags(command)
 	_ = command.MarkFlagRequired("mint-public")
 	return command
 }

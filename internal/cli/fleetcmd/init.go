@@ -17,6 +17,7 @@ func newInitCommand() *cobra.Command {
 	var directory string
 	var hosts []string
 	var port uint16
+	var values valueFlags
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create all keys and files of a fleet that one party operates",
@@ -25,6 +26,7 @@ the operator keys in operators/, which belong on no server and in no rehearsal.
 The servers use free loopback ports, or with --hosts one machine each: copy each
 server directory to its machine. Independent operators use 'server init' and
 'fleet assemble' instead, so that nobody sees another's private key.
+Without --unit, every coin is worth 1 until a succession adds one.
 
 Exit codes: 0 created; 1 the directory is not empty or not writable; 2 usage.`,
 		Example: "  lodestone fleet init --dir lodestone-fleet\n  lodestone fleet init --hosts \"$(seq -s, -f 'server%g.example.net' 0 24)\"",
@@ -34,7 +36,12 @@ Exit codes: 0 created; 1 the directory is not empty or not writable; 2 usage.`,
 			if err != nil {
 				return err
 			}
-			created, err := localfleet.CreateAt(directory, addresses, localfleet.Options{})
+			var options localfleet.Options
+			options.Unit, options.Denominations, err = values.parseValues(command, fleet.Unit{})
+			if err != nil {
+				return err
+			}
+			created, err := localfleet.CreateAt(directory, addresses, options)
 			if errors.Is(err, fleet.ErrInvalid) {
 				return cli.WithExitCode(cli.ExitUsage, err)
 			} else if err != nil {
@@ -47,6 +54,7 @@ Exit codes: 0 created; 1 the directory is not empty or not writable; 2 usage.`,
 		},
 	}
 	addDirectoryFlag(command, &directory)
+	values.addFlags(command)
 	command.Flags().StringSliceVar(&hosts, "hosts", nil, "25 comma-separated host names or IP addresses")
 	command.Flags().Uint16Var(&port, "port", fleet.DefaultPort, "first of 3 ports on each of --hosts; without --hosts, first of 75 loopback ports, free ones if omitted")
 	return command

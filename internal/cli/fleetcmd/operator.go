@@ -84,9 +84,10 @@ func newSignCommand() *cobra.Command {
 		Long: `Sign a file from 'fleet propose' with the key in DIRECTORY. Get its fingerprint
 from the proposer by another channel than the file. The signature is recorded in
 DIRECTORY, and the key then signs no other proposal with that sequence number.
+For new denominations it first asks the servers that their IDs hold no coin.
 
 Exit codes: 0 signed; 1 the output has other content, or a file is unreadable;
-2 usage; 7 the key is no operator's, or the proposal is invalid, has another
+2 usage; 3 too few servers answered; 7 the key is no operator's, or the proposal is invalid, has another
 fingerprint, or conflicts with one that this key has signed.`,
 		Example: "  lodestone fleet sign --operator-dir operator " +
 			"--fingerprint \"$fingerprint\" --output signature.toml proposal.toml",
@@ -102,7 +103,11 @@ fingerprint, or conflicts with one that this key has signed.`,
 			}
 			records := serverdir.SignatureRecords{Directory: directory, DataDirectory: directory}
 			sign := func(proposal *fleet.Succession) (*fleet.Succession, error) {
-				return current.SignAsOperator(proposal, key)
+				signed, err := current.SignAsOperator(proposal, key)
+				if err != nil {
+					return nil, err
+				}
+				return signed, checkRangesAreFree(command.Context(), current, proposal)
 			}
 			return flags.SignProposal(command, arguments[0], records, sign)
 		},

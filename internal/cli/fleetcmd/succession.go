@@ -24,6 +24,7 @@ func (f *successionFlags) addFlags(command *cobra.Command) {
 
 type proposeFlags struct {
 	successionFlags
+	values                                         valueFlags
 	server                                         int
 	serverPath, mintPublicPath, operatorPublicPath string
 }
@@ -31,19 +32,21 @@ type proposeFlags struct {
 func newProposeCommand() *cobra.Command {
 	var flags proposeFlags
 	command := &cobra.Command{
-		Use:   "propose (--server INDEX (--public | --operator-public) FILE | --mint-public FILE) --output FILE",
-		Short: "Propose to replace one server, one operator key or the mint key",
+		Use: "propose (--server INDEX (--public | --operator-public) FILE | --mint-public FILE | " +
+			"--unit NAME --decimals N | --denominations LIST) --output FILE",
+		Short: "Propose to replace one server, one operator key or the mint key, or to add denominations",
 		Long: `Write a proposal to replace one server's keys and addresses, its operator's key,
 or the mint key. A server's file names its operator, who may be the present one.
+With --unit or --denominations, it gives values to coin IDs that the servers show as free.
 19 operators sign it with 'fleet sign', and 'fleet amend' then applies it.
 
 Exit codes: 0 written; 1 the output has other content, or a file is unreadable;
-2 usage; 7 a file or the index is invalid, the fleet has used a key before, or it
-needs 'fleet register' first.`,
+2 usage; 3 too few servers answered; 7 a file or the index is invalid, the fleet has
+used a key before, or it needs 'fleet register' first.`,
 		Example: "  lodestone fleet propose --server 7 --public server.toml --output proposal.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			proposal, err := flags.buildProposal()
+			proposal, err := flags.buildProposal(command)
 			if err != nil {
 				return servercmd.ClassifyError(err)
 			}
@@ -56,14 +59,17 @@ needs 'fleet register' first.`,
 	command.Flags().StringVar(&flags.mintPublicPath, "mint-public", "", "`file` with the new mint key's public half, from 'fleet mint-key'")
 	command.Flags().StringVar(&flags.operatorPublicPath, "operator-public", "",
 		"`file` with the new operator key's public half, from 'fleet operator-key'")
-	command.MarkFlagsOneRequired("public", "operator-public", "mint-public")
-	command.MarkFlagsMutuallyExclusive("public", "operator-public", "mint-public")
-	command.MarkFlagsOneRequired("server", "mint-public")
-	command.MarkFlagsMutuallyExclusive("server", "mint-public")
+	flags.values.addFlags(command)
+	command.MarkFlagsOneRequired("public", "operator-public", "mint-public", unitFlag, denominationsFlag)
+	command.MarkFlagsOneRequired("server", "mint-public", unitFlag, denominationsFlag)
+	for _, name := range []string{unitFlag, denominationsFlag} {
+		command.MarkFlagsMutuallyExclusive("public", "operator-public", "mint-public", name)
+		command.MarkFlagsMutuallyExclusive("server", "mint-public", name)
+	}
 	return command
 }
 
-func (f *proposeFlags) buildProposal() (*fleet.Succession, error) {
+func (f *proposeFlags) buildProposal(command *cobra.Command) (*fleet.Succession, error) {
 	current, err := fleet.Load(f.fleetPath)
 	if err != nil {
 		return nil, err
@@ -71,6 +77,9 @@ func (f *proposeFlags) buildProposal() (*fleet.Succession, error) {
 	if !current.HasOperatorKeys() {
 		return nil, fmt.Errorf("%w: %s has no operator keys; run 'fleet register' first", fleet.ErrInvalid,
 			f.fleetPath)
+	}
+	if command.Flags().Changed(unitFlag) || command.Flags().Changed(denominationsFlag) {
+		return f.values.proposeValues(command, current)
 	}
 	if f.operatorPublicPath != "" {
 		key, err := fleet.LoadOperatorPublicKey(f.operatorPublicPath)

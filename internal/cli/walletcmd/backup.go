@@ -91,7 +91,7 @@ func newExportCommand() *cobra.Command {
 			if err := writeOutput(arguments[0], content); err != nil {
 				return err
 			}
-			coinCount := w.Balance().Owned
+			coinCount := w.CountCoins().Owned
 			return cli.PrintResult(command, map[string]any{"file": arguments[0], "coin_count": coinCount}, func(text *bytes.Buffer) {
 				fmt.Fprintf(text, "Wrote %s with %s.\n", arguments[0], formatCoinCount(coinCount))
 			})

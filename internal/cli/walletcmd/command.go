@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/wallet"
 )
@@ -95,9 +96,4 @@ func buildUsageError(format string, arguments ...any) error {
 	return cli.WithExitCode(cli.ExitUsage, fmt.Errorf(format, arguments...))
 }
 
-func formatCoinCount(count int) string {
-	if count == 1 {
-		return "1 coin"
-	}
-	return fmt.Sprintf("%d coins", count)
-}
+func formatCoinCount(count int) string { return fleet.Unit{}.FormatAmount(count) }

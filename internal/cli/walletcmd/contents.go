@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/wallet"
 )
@@ -17,8 +18,8 @@ const defaultPageSize = 50
 func newBalanceCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "balance",
-		Short:   "Count the coins",
-		Long:    "Count the coins as the wallet, or all wallets of a host, last knew them. It asks no server; 'check' does.",
+		Short:   "Show the balance",
+		Long:    "Add up the coins as the wallet, or all wallets of a host, last knew them. It asks no server; 'check' does.",
 		Example: "  lodestone wallet balance --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -36,17 +37,24 @@ func printBalance(command *cobra.Command, _ []string, w *wallet.Wallet) error {
 }
 
 func writeBalance(text *bytes.Buffer, balance wallet.Balance) {
-	fmt.Fprintf(text, "%s owned\n", formatCoinCount(balance.Owned))
-	writeNonzero(text, balance.Restored, "of these restored, and not spendable ('rotate --restored' changes this)")
-	writeNonzero(text, balance.Sent, "sent and not seen claimed ('check' updates this)")
-	writeNonzero(text, balance.Incoming, "incoming ('resume' finishes this)")
-	writeNonzero(text, balance.Rotating, "being rotated or taken back ('resume' finishes this)")
+	fmt.Fprintf(text, "%s owned\n", balance.Unit.FormatAmount(balance.Owned))
+	writeAmount(text, balance.Unit, balance.Reserved, "of these reserved for change or a refund ('resume' ends this)")
+	writeAmount(text, balance.Unit, balance.Restored,
+		"of these restored, and not spendable ('rotate --restored' changes this)")
+	writeAmount(text, balance.Unit, balance.Sent, "sent and not seen claimed ('check' updates this)")
+	writeAmount(text, balance.Unit, balance.Incoming, "incoming ('resume' finishes this)")
+	writeAmount(text, balance.Unit, balance.Rotating, "being rotated or taken back ('resume' finishes this)")
 	writeNonzero(text, balance.Suspect, "not known to pass on all 25 servers ('repair' fixes this)")
 }
 
 func writeNonzero(text *bytes.Buffer, count int, description string) {
-	if count > 0 {
-		fmt.Fprintf(text, "%s %s\n", formatCoinCount(count), description)
+	writeAmount(text, fleet.Unit{}, count, description)
+}
+
+// writeAmount writes nothing if amount is 0.
+func writeAmount(text *bytes.Buffer, unit fleet.Unit, amount int, description string) {
+	if amount > 0 {
+		fmt.Fprintf(text, "%s %s\n", unit.FormatAmount(amount), description)
 	}
 }
 
@@ -65,12 +73,19 @@ func newListCommand() *cobra.Command {
 			}
 			return cli.PrintResult(command, page, func(text *bytes.Buffer) {
 				rows := []string{"COIN\tGENERATION\tSTATE\tSUSPECT SERVERS"}
+				unit := w.Fleet().GetUnit()
+				if unit != (fleet.Unit{}) {
+					rows[0] += "\t" + unit.Name
+				}
 				for _, item := range page.Coins {
 					state, servers := item.State, formatServers(item.SuspectServers)
 					if item.IsRestored {
 						state += ", restored"
 					}
 					rows = append(rows, fmt.Sprintf("%d\t%d\t%s\t%s", item.ID, item.Generation, state, servers))
+					if unit != (fleet.Unit{}) {
+						rows[len(rows)-1] += "\t" + unit.FormatNumber(item.Value)
+					}
 				}
 				writeTable(text, rows)
 				if page.Next != 0 {

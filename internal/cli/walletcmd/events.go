@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/wallet"
@@ -90,16 +91,17 @@ func writeEvents(text *bytes.Buffer, page wallet.EventPage) {
 	rows := []string{"ID\tTIME (UTC)\tTYPE\tWALLET\tDETAILS"}
 	for _, event := range page.Events {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s",
-			event.ID, event.Time.Format(time.DateTime), event.Type, cmp.Or(event.Wallet, "-"), describeEvent(event)))
+			event.ID, event.Time.Format(time.DateTime), event.Type, cmp.Or(event.Wallet, "-"),
+			describeEvent(event, page.Unit)))
 	}
 	writeTable(text, rows)
 	fmt.Fprintf(text, "For later events, pass --after %s.\n", page.Next)
 }
 
-func describeEvent(event wallet.LogEvent) string {
+func describeEvent(event wallet.LogEvent, unit fleet.Unit) string {
 	switch recovery := event.Recovery; {
 	case event.Operation != nil:
-		return fmt.Sprintf("operation %d: %s", event.Operation.ID, describeOperation(*event.Operation))
+		return fmt.Sprintf("operation %d: %s", event.Operation.ID, describeOperation(*event.Operation, unit))
 	case event.Gap != nil:
 		return fmt.Sprintf("restore ID %s, cause %s", event.Gap.RestoreID, event.Gap.Cause)
 	case recovery == nil:

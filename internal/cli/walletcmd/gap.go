@@ -153,8 +153,9 @@ func rotateHostCoins(command *cobra.Command, _ []string, host *wallet.Host) erro
 		return err
 	}
 	return cmp.Or(cli.PrintResult(command, result, func(text *bytes.Buffer) {
-		fmt.Fprintf(text, "Rotated %s; wallets: %d.\n", formatCoinCount(result.Saved), result.WalletCount)
-		writeNonzero(text, result.Taken, "claimed by payees")
-		writeNonzero(text, result.Pending, "pending (the same command finishes this)")
+		unit := host.Fleet().GetUnit()
+		fmt.Fprintf(text, "Rotated %s; wallets: %d.\n", unit.FormatAmount(result.Saved), result.WalletCount)
+		writeAmount(text, unit, result.Taken, "claimed by payees")
+		writeAmount(text, unit, result.Pending, "pending (the same command finishes this)")
 	}), err)
 }

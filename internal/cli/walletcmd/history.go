@@ -11,13 +11,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/wallet"
 )
 
 const (
 	afterFlag     = "after"
-	historyHeader = "ID\tTIME (UTC)\tOPERATION\tCOINS\tBALANCE\tRESULT"
+	historyHeader = "ID\tTIME (UTC)\tOPERATION\t%s\tBALANCE\tRESULT"
 )
 
 // historyChunkSize is the most operations that the command holds in memory for --limit 0. Tests lower it.
@@ -39,7 +40,9 @@ balance. It asks no server.`,
 				if err != nil {
 					return err
 				}
-				return cli.PrintResult(command, operation, func(text *bytes.Buffer) { writeOperations(text, []wallet.Operation{operation}) })
+				return cli.PrintResult(command, operation, func(text *bytes.Buffer) {
+					writeOperations(text, []wallet.Operation{operation}, w.Fleet().GetUnit())
+				})
 			} else if query.Limit == 0 {
 				return printWholeHistory(command, w, query)
 			}
@@ -48,7 +51,7 @@ balance. It asks no server.`,
 				return printCursor(command, err)
 			}
 			return cli.PrintResult(command, page, func(text *bytes.Buffer) {
-				writeOperations(text, page.Operations)
+				writeOperations(text, page.Operations, page.Unit)
 				if page.Next != 0 && query.IsAscending {
 					fmt.Fprintf(text, "More follow: pass --after %d, or --limit 0.\n", page.Next)
 				} else if page.Next != 0 {
@@ -77,13 +80,14 @@ func printWholeHistory(command *cobra.Command, w *wallet.Wallet, query wallet.Hi
 		if cli.IsJSON(command) {
 			array, _ := json.Marshal(page.Operations) // An Operation has only strings, integers and times.
 			text.WriteString(separator)
-			if text.Write(array[1 : len(array)-1]); page.Next == 0 && page.RestoreUnfinished {
-				text.WriteString(`],"restore_unfinished":true}` + "\n")
-			} else if page.Next == 0 {
-				text.WriteString("]}\n")
+			text.Write(array[1 : len(array)-1])
+			if page.Next == 0 {
+				page.Operations = []wallet.Operation{}
+				empty, _ := json.Marshal(page)
+				text.Write(append(bytes.TrimPrefix(empty, []byte(`{"operations":[`)), '\n'))
 			}
 		} else {
-			writeOperations(&text, page.Operations)
+			writeOperations(&text, page.Operations, page.Unit)
 		}
 		if _, err := text.WriteTo(command.OutOrStdout()); err != nil || page.Next == 0 {
 			return err
@@ -104,16 +108,23 @@ func printCursor(command *cobra.Command, err error) error {
 	return err
 }
 
-func writeOperations(text *bytes.Buffer, operations []wallet.Operation) {
-	rows := []string{historyHeader}
+func writeOperations(text *bytes.Buffer, operations []wallet.Operation, unit fleet.Unit) {
+	rows := []string{fmt.Sprintf(historyHeader, cmp.Or(unit.Name, "COINS"))}
 	for _, item := range operations {
-		rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%d\t%+d\t%s",
-			item.ID, item.Time.Format(time.DateTime), item.Kind, item.CoinCount, item.BalanceChange, describeOperation(item)))
+		amount, change := unit.FormatNumber(item.Amount), unit.FormatNumber(item.BalanceChange)
+		if item.BalanceChange >= 0 {
+			change = "+" + change
+		}
+		if item.Kind == wallet.KindRepair && unit != (fleet.Unit{}) {
+			amount = formatCoinCount(item.DistinctCoins)
+		}
+		rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%s\t%s\t%s",
+			item.ID, item.Time.Format(time.DateTime), item.Kind, amount, change, describeOperation(item, unit)))
 	}
 	writeTable(text, rows)
 }
 
-func describeOperation(operation wallet.Operation) string {
+func describeOperation(operation wallet.Operation, unit fleet.Unit) string {
 	labels := [...]string{"saved", "pending", "not obtained"}
 	switch operation.Kind {
 	case wallet.KindRepair:
@@ -126,16 +137,25 @@ func describeOperation(operation wallet.Operation) string {
 	var parts []string
 	for index, count := range [...]int{operation.Saved, operation.Pending, operation.Taken} {
 		if count > 0 {
-			parts = append(parts, fmt.Sprintf("%d %s", count, labels[index]))
+			parts = append(parts, unit.FormatNumber(count)+" "+labels[index])
 		}
 	}
 	if operation.AlreadyReceived > 0 {
-		parts = append(parts, fmt.Sprintf("%d already received", operation.AlreadyReceived))
+		parts = append(parts, unit.FormatNumber(operation.AlreadyReceived)+" already received")
 	}
+	uncertain := unit.FormatNumber(operation.Uncertain)
 	if operation.Uncertain > 0 && operation.Kind == wallet.KindReceive {
-		parts = append(parts, fmt.Sprintf("%d of these may have been spent by a copy of this wallet", operation.Uncertain))
+		parts = append(parts, uncertain+" of these may have been spent by a copy of this wallet")
 	} else if operation.Uncertain > 0 {
-		parts = append(parts, fmt.Sprintf("%d of these may have been either claimed or taken back", operation.Uncertain))
+		parts = append(parts, uncertain+" of these may have been either claimed or taken back")
+	}
+	switch {
+	case operation.IsWithheld:
+		parts = append(parts, "change or refund withheld")
+	case operation.ReceiveID != 0:
+		parts = append(parts, fmt.Sprintf("%s of receive %d", operation.Purpose, operation.ReceiveID))
+	case operation.RepaymentID != 0:
+		parts = append(parts, fmt.Sprintf("%s in payment %d", operation.Purpose, operation.RepaymentID))
 	}
 	if !operation.ClaimTime.IsZero() {
 		parts = append(parts, "claim seen "+operation.ClaimTime.UTC().Format(time.DateTime))

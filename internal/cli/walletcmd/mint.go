@@ -11,18 +11,24 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-const keyFlag = "key"
+const (
+	keyFlag          = "key"
+	denominationFlag = "denomination"
+)
 
 // NewMintCommand returns the mint command.
 func NewMintCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "mint COUNT --key FILE",
+		Use:   "mint AMOUNT --key FILE",
 		Short: "Create coins in a wallet with the fleet's mint key",
-		Long: `Create COUNT coins, at most 100000, in a wallet. They get the lowest IDs that the servers
-show as free. Several wallets may mint at once, each with a copy of the key.
+		Long: `Create coins worth AMOUNT in a wallet, at most 100000 coins at a time. They get the lowest
+IDs that the servers show as free. Without --denomination, they are 10 of each value from
+the smallest up, and the rest in the fewest coins. Several wallets may mint at once, each
+with a copy of the key.
 
-If the command is killed or lacks a quorum, the same command line finishes that mint.`,
-		Example:           "  lodestone mint 100 --key fleet/mint-key.toml --dir payer",
+If the command is killed or lacks a quorum, the same command line finishes that mint.` + amountHelp,
+		Example: "  lodestone mint 100 --key fleet/mint-key.toml --dir payer\n" +
+			"  lodestone mint 50.00 --denomination 0.50 --key fleet/mint-key.toml --dir shop",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE:              runWithWallet(runMint),
@@ -30,6 +36,7 @@ If the command is killed or lacks a quorum, the same command line finishes that 
 	addWalletFlags(command)
 	command.Flags().String(keyFlag, "", "private mint key `file` (required)")
 	_ = command.MarkFlagRequired(keyFlag) // It fails only for an unknown flag.
+	command.Flags().String(denominationFlag, "", "create only coins worth this `amount`")
 	addIdempotencyKeyFlag(command)
 	addRestoreIDFlag(command)
 	addTimeoutFlag(command)
@@ -38,12 +45,16 @@ If the command is killed or lacks a quorum, the same command line finishes that 
 }
 
 func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error {
-	count, err := parsePositive("COUNT", arguments[0])
+	amount, err := parseAmount(command, w, "AMOUNT", arguments[0])
+	if err != nil {
+		return err
+	}
+	denomination, err := getAmountFlag(command, w, denominationFlag)
 	if err != nil {
 		return err
 	}
 	request := wallet.MintRequest{
-		KeyPath: getString(command, keyFlag), Count: count,
+		KeyPath: getString(command, keyFlag), Amount: amount, Denomination: denomination,
 		IdempotencyKey: getString(command, idempotencyKeyFlag), Deferral: &wallet.Deferral{RepeatsOnly: true},
 	}
 	request.RestoreID, err = getRestoreID(command)
@@ -59,7 +70,8 @@ func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error
 	if err := runTransfer(command, w, "Minted", mint, request); !errors.Is(err, wallet.ErrNoRepeat) {
 		return err
 	}
-	if err := cli.Confirm(command, fmt.Sprintf("Create %s? A coin cannot be destroyed.", formatCoinCount(count))); err != nil {
+	question := fmt.Sprintf("Create %s? A coin cannot be destroyed.", w.Fleet().GetUnit().FormatAmount(amount))
+	if err := cli.Confirm(command, question); err != nil {
 		return err
 	}
 	request.Deferral.RepeatsOnly = false

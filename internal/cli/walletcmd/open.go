@@ -54,6 +54,8 @@ var exitCodes = []struct {
 	{wallet.ErrPassphraseRequired, cli.ExitPassphrase},
 	{wallet.ErrWrongPassphrase, cli.ExitPassphrase},
 	{wallet.ErrInsufficientCoins, cli.ExitInsufficientCoins},
+	{wallet.ErrNoExactCoins, cli.ExitNoExactCoins},
+	{wallet.ErrNoChange, cli.ExitNoExactCoins},
 	{wallet.ErrNotOwned, cli.ExitInsufficientCoins},
 	{wallet.ErrAlreadyReceived, cli.ExitAlreadyReceived},
 	{wallet.ErrOutcomeUnknown, cli.ExitOutcomeUnknown},

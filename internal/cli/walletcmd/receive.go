@@ -11,7 +11,11 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-const requireFlag = "require"
+const (
+	requireFlag      = "require"
+	amountFlag       = "amount"
+	allOrNothingFlag = "all-or-nothing"
+)
 
 func newReceiveCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -20,21 +24,45 @@ func newReceiveCommand() *cobra.Command {
 		Long: `Take ownership of the coins of a payment, from a file or standard input. The exit
 code is 0 only if every coin is saved as new money.
 
-If the command is killed or lacks a quorum, the same command finishes it and reports the whole payment.`,
-		Example: "  lodestone wallet receive payment.txt --require 3\n  pbpaste | lodestone wallet receive -",
-		Args:    cobra.ExactArgs(1),
-		RunE:    runWithPayment(runReceive),
+With --amount, a payment of more gets change, or is refused if the wallet cannot pay that.
+With --amount or --all-or-nothing, the coins of a payment that is saved only in part are
+refunded. Hand the change or refund to the payer: it follows the result, or goes to --out.
+
+If the command is killed or lacks a quorum, the same command finishes it and reports the whole payment.` + amountHelp,
+		Example: "  lodestone wallet receive payment.txt --require 3\n  pbpaste | lodestone wallet receive -\n" +
+			"  lodestone wallet receive payment.txt --amount 12.50 --out change.txt",
+		Args: cobra.ExactArgs(1),
+		RunE: runWithPayment(runReceive),
 	}
 	addRequireFlag(command)
+	command.Flags().String(amountFlag, "", "keep exactly this `amount`, and pay the rest back as change")
+	command.Flags().Bool(allOrNothingFlag, false, "refund the saved coins unless every coin is saved")
+	command.Flags().StringP(outputFlag, "o", standardStreamPath, "write any change or refund to this new `file`")
+	command.MarkFlagsMutuallyExclusive(requireFlag, amountFlag)
 	addIdempotencyKeyFlag(command)
+	addRestoreIDFlag(command)
 	addTimeoutFlag(command)
 	return command
 }
 
 func runReceive(command *cobra.Command, w *wallet.Wallet, payment *wallet.Payment) error {
-	return runTransfer(command, w, "Received", w.Receive, wallet.ReceiveRequest{
-		Payment: payment, IdempotencyKey: getString(command, idempotencyKeyFlag), Deferral: &wallet.Deferral{},
-	})
+	amount, amountErr := getAmountFlag(command, w, amountFlag)
+	restoreID, restoreErr := getRestoreID(command)
+	request := wallet.ReceiveRequest{
+		Payment: payment, Amount: amount, RestoreID: restoreID,
+		IdempotencyKey: getString(command, idempotencyKeyFlag), Deferral: &wallet.Deferral{},
+	}
+	request.AllOrNothing, _ = command.Flags().GetBool(allOrNothingFlag)
+	switch err := cmp.Or(amountErr, restoreErr); {
+	case err != nil:
+		return err
+	case amount > 0 || request.AllOrNothing:
+		return runAllOrNothing(command, w, request)
+	case command.Flags().Changed(outputFlag):
+		return buildUsageError("--%s requires --%s or --%s", outputFlag, amountFlag, allOrNothingFlag)
+	default:
+		return runTransfer(command, w, "Received", w.Receive, request)
+	}
 }
 
 func newPreviewCommand() *cobra.Command {
@@ -51,13 +79,13 @@ every coin is claimable. The payer can still cancel it: only 'receive' pays you.
 				return err
 			}
 			return cmp.Or(cli.PrintResult(command, preview, func(text *bytes.Buffer) {
-				fmt.Fprintf(text, "Payment of %s; nothing was taken.\n", formatCoinCount(preview.CoinCount))
-				writeNonzero(text, preview.Claimable, "claimable")
-				writeNonzero(text, preview.AlreadyReceived, "already received")
-				writeNonzero(text, preview.Pending, "with a transfer in progress")
-				writeNonzero(text, preview.Taken, "with a new owner")
-				writeNonzero(text, preview.Invalid, "invalid")
-				writeNonzero(text, preview.NoQuorum, "undetermined")
+				fmt.Fprintf(text, "Payment of %s; nothing was taken.\n", preview.Unit.FormatAmount(preview.Amount))
+				writeAmount(text, preview.Unit, preview.Claimable, "claimable")
+				writeAmount(text, preview.Unit, preview.AlreadyReceived, "already received")
+				writeAmount(text, preview.Unit, preview.Pending, "with a transfer in progress")
+				writeAmount(text, preview.Unit, preview.Taken, "with a new owner")
+				writeAmount(text, preview.Unit, preview.Invalid, "invalid")
+				writeAmount(text, preview.Unit, preview.NoQuorum, "undetermined")
 			}), preview.Err())
 		}),
 	}
@@ -67,26 +95,26 @@ every coin is claimable. The payer can still cancel it: only 'receive' pays you.
 }
 
 func addRequireFlag(command *cobra.Command) {
-	command.Flags().String(requireFlag, "", "refuse a payment that does not have exactly `COUNT` coins")
+	command.Flags().String(requireFlag, "", "refuse a payment that is not worth exactly this `amount`")
 }
 
 // runWithPayment returns a RunE that reads the payment of its argument, checks --require and calls run.
 func runWithPayment(run func(command *cobra.Command, w *wallet.Wallet, payment *wallet.Payment) error) runFunc {
-	return mapErrors(func(command *cobra.Command, arguments []string) (err error) {
-		requiredCount := 0
-		if command.Flags().Changed(requireFlag) {
-			if requiredCount, err = parsePositive("--"+requireFlag, getString(command, requireFlag)); err != nil {
-				return err
-			}
-		}
+	return mapErrors(func(command *cobra.Command, arguments []string) error {
 		// Reading first leaves the wallet unlocked while the user pastes.
 		payment, err := readPayment(command, arguments[0])
 		if err != nil {
 			return err
 		}
-		if err := payment.CheckAmount(requiredCount); err != nil {
-			return err
-		}
-		return useWallet(command, func(w *wallet.Wallet, _ string) error { return run(command, w, payment) })
+		return useWallet(command, func(w *wallet.Wallet, _ string) error {
+			required, err := getAmountFlag(command, w, requireFlag)
+			if err != nil {
+				return err
+			}
+			if err := payment.CheckAmount(required); err != nil {
+				return err
+			}
+			return run(command, w, payment)
+		})
 	})
 }

@@ -80,6 +80,6 @@ func printClaimedPayment(command *cobra.Command, sent wallet.SendResult) error {
 	output := paymentOutput{PaymentResult: walletapi.DescribePayment(sent), IsClaimed: true}
 	return cli.PrintResult(command, output, func(*bytes.Buffer) {
 		command.PrintErrf("Payment %d of %s was made earlier and has been claimed.\n",
-			sent.ID, formatCoinCount(output.CoinCount))
+			sent.ID, sent.Unit.FormatAmount(output.Amount))
 	})
 }

@@ -15,8 +15,10 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"github.com/spf13/cobra"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/cli/democmd"
+	"example.com/lodestone/internal/cli/fleetcmd"
 	"example.com/lodestone/internal/cli/servercmd"
 	"example.com/lodestone/internal/cli/walletcmd"
 	"example.com/lodestone/internal/localfleet"
@@ -24,7 +26,8 @@ import (
 )
 
 func buildRoot() *cobra.Command {
-	return cli.NewRootCommand(walletcmd.NewCommand(), walletcmd.NewMintCommand(), democmd.NewCommand(), servercmd.NewCommand())
+	return cli.NewRootCommand(walletcmd.NewCommand(), walletcmd.NewMintCommand(), democmd.NewCommand(),
+		servercmd.NewCommand(), fleetcmd.NewCommand())
 }
 
 func TestMain(m *testing.M) {
@@ -65,7 +68,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": requireExitCode, "save-id": saveID, "servers": controlServers, "repair-until-healthy": repairUntilHealthy,
-			"create-account": createAccount,
+			"create-account": createAccount, "sign-proposal": signProposal,
 		},
 	})
 }
@@ -111,6 +114,22 @@ func createAccount(script *testscript.TestScript, _ bool, arguments []string) {
 	script.Check(err)
 	minted, err := w.Mint(context.Background(), wallet.MintRequest{KeyPath: script.Value(fleetKey{}).(*localfleet.Fleet).GetMintKeyPath(), Count: coinCount})
 	script.Check(errors.Join(err, minted.Err()))
+}
+
+// signProposal implements "sign-proposal PROPOSAL FLEET_FILE", which 19 operators do. It sets FINGERPRINT.
+func signProposal(script *testscript.TestScript, _ bool, arguments []string) {
+	servers := script.Value(fleetKey{}).(*localfleet.Fleet)
+	proposal, err := fleet.LoadSuccession(script.MkAbs(arguments[0]))
+	script.Check(err)
+	script.Setenv("FINGERPRINT", proposal.GetFingerprint())
+	amendment := []string{"fleet", "amend", "--fleet", servers.GetFleetPath(), "--output", arguments[1]}
+	for server := range fleet.SignatureThreshold {
+		path := fmt.Sprintf("signature-%d.toml", server)
+		script.Check(script.Exec("lodestone", "fleet", "sign", "--fleet", servers.GetFleetPath(), "--output", path,
+			"--operator-dir", servers.GetOperatorDirectory(server), "--fingerprint", proposal.GetFingerprint(), arguments[0]))
+		amendment = append(amendment, path)
+	}
+	script.Check(script.Exec("lodestone", amendment...))
 }
 
 // controlServers implements "servers start|kill|wipe FIRST-LAST".

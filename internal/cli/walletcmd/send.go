@@ -3,6 +3,7 @@ package walletcmd
 import (
 	"bytes"
 	"fmt"
+	"image"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -10,30 +11,38 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/wallet"
 )
 
 const (
 	outputFlag = "out"
+	maxFlag    = "max"
 	// terminalLineLength keeps a copied payment below the line limit of a terminal that it is pasted into.
 	terminalLineLength = 76
 )
 
 func newSendCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "send {COUNT | --coins ID,...}",
+		Use:   "send {AMOUNT | --coins ID,...}",
 		Short: "Make a payment",
-		Long: `Make a payment of COUNT coins, as a file or one string. Whoever has it can take the
+		Long: `Make a payment of AMOUNT, as a file, one string or a QR code. Whoever has it can take the
 coins, so hand it to the payee in private. Until then 'cancel' takes them back.
 
-If the command is killed, the same command line delivers the same payment.`,
-		Example:           "  lodestone wallet send 3 --out payment.txt\n  lodestone wallet send --coins 17,18 --yes",
+If no coins are worth exactly AMOUNT, the command fails, unless --max lets it overpay.
+Whether you then get change depends on the payee.
+
+If the command is killed, the same command line delivers the same payment.` + amountHelp,
+		Example: "  lodestone wallet send 3 --out payment.txt\n  lodestone wallet send --coins 17,18 --yes\n" +
+			"  lodestone wallet send 12.50 --max 20.00 --qr",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE:              runWithWallet(runSend),
 	}
 	addCoinsFlag(command, "send the coins with these `IDs`")
+	command.Flags().String(maxFlag, "", "without exact coins, pay as little as possible up to this `amount`")
+	command.MarkFlagsMutuallyExclusive(maxFlag, coinsFlag)
 	addOutputFlag(command)
 	addIdempotencyKeyFlag(command)
 	addRestoreIDFlag(command)
@@ -43,6 +52,7 @@ If the command is killed, the same command line delivers the same payment.`,
 
 func addOutputFlag(command *cobra.Command) {
 	command.Flags().StringP(outputFlag, "o", standardStreamPath, "write the payment to this new `file`; - is standard output")
+	addQRFlag(command)
 }
 
 func runSend(command *cobra.Command, arguments []string, w *wallet.Wallet) (err error) {
@@ -51,11 +61,18 @@ func runSend(command *cobra.Command, arguments []string, w *wallet.Wallet) (err 
 		return err
 	}
 	if (len(arguments) == 0) == (len(request.Coins) == 0) {
-		return buildUsageError("expected either COUNT or --%s", coinsFlag)
+		return buildUsageError("expected either AMOUNT or --%s", coinsFlag)
 	} else if len(arguments) == 1 {
-		if request.Count, err = parsePositive("COUNT", arguments[0]); err != nil {
+		if request.Amount, err = parseAmount(command, w, "AMOUNT", arguments[0]); err != nil {
 			return err
 		}
+	}
+	request.MaxAmount, err = getAmountFlag(command, w, maxFlag)
+	if err != nil {
+		return err
+	}
+	if hasQRFlag(command) {
+		request.MaxCoins = wallet.MaxQRCoins
 	}
 	path := getString(command, outputFlag)
 	request.Deferral = &wallet.Deferral{Destination: path}
@@ -85,13 +102,13 @@ func obtainPayment(command *cobra.Command, w *wallet.Wallet, request wallet.Send
 	if sent, isFound, err := findEarlierPayment(command, w, request); isFound || err != nil {
 		return sent, err
 	}
-	if err := confirmSend(command, request, path); err != nil {
+	if err := confirmSend(command, w, request, path); err != nil {
 		return wallet.SendResult{}, fmt.Errorf("send: %w", err)
 	}
 	return w.Send(command.Context(), request)
 }
 
-func confirmSend(command *cobra.Command, request wallet.SendRequest, path string) error {
+func confirmSend(command *cobra.Command, w *wallet.Wallet, request wallet.SendRequest, path string) error {
 	destination := "standard output"
 	if path != standardStreamPath {
 		if err := checkOutputPath(path, nil); err != nil {
@@ -99,8 +116,17 @@ func confirmSend(command *cobra.Command, request wallet.SendRequest, path string
 		}
 		destination = path
 	}
-	count := request.Count + len(slices.Compact(slices.Sorted(slices.Values(request.Coins))))
-	return cli.Confirm(command, fmt.Sprintf("Write a payment of %s to %s? Whoever has it can take them.", formatCoinCount(count), destination))
+	unit, amount, overpayment := w.Fleet().GetUnit(), request.Amount, ""
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Coins))) {
+		value, _ := w.Fleet().GetValueTable().FindValue(coin.ID(id))
+		amount += value.GetAmount()
+	}
+	if request.MaxAmount > amount {
+		overpayment = fmt.Sprintf(" Without exact coins it is up to %s, and change depends on the payee.",
+			unit.FormatAmount(request.MaxAmount))
+	}
+	return cli.Confirm(command, fmt.Sprintf("Write a payment of %s to %s? Whoever has it can take them.%s",
+		unit.FormatAmount(amount), destination, overpayment))
 }
 
 type paymentOutput struct {
@@ -109,32 +135,53 @@ type paymentOutput struct {
 	IsClaimed bool   `json:"is_claimed,omitempty"`
 }
 
-func deliverPayment(command *cobra.Command, sent wallet.SendResult, path string) error {
+func deliverPayment(command *cobra.Command, sent wallet.SendResult, path string) (err error) {
 	output := paymentOutput{PaymentResult: walletapi.DescribePayment(sent)}
-	summary := fmt.Sprintf("Payment %d of %s", sent.ID, formatCoinCount(output.CoinCount))
+	summary := fmt.Sprintf("Payment %d of %s", sent.ID, sent.Unit.FormatAmount(output.Amount))
 	if sent.IsRepeat {
 		summary += " (made earlier; no more coins were sent)"
 	}
-	encoded := sent.Payment.Encode()
+	if output.Notice != "" && !cli.IsJSON(command) {
+		command.PrintErrln(output.Notice)
+	}
 	if path != standardStreamPath {
-		if err := writeOutput(path, append(encoded, '\n')); err != nil {
+		if err := writePaymentFile(command, path, sent.Payment); err != nil {
 			return err
 		}
 		output.File = path
 		return cli.PrintResult(command, output, func(text *bytes.Buffer) { fmt.Fprintf(text, "%s is in %s.\n", summary, path) })
 	}
+	var code *image.Paletted
+	switch {
+	case cli.IsJSON(command) && hasQRFlag(command):
+		output.QRImage, err = sent.Payment.EncodeQR()
+	case hasQRFlag(command):
+		code, err = sent.Payment.BuildQR()
+	}
+	if err != nil {
+		return err
+	}
+	encoded := sent.Payment.Encode()
 	output.Payment = string(encoded)
 	return cli.PrintResult(command, output, func(text *bytes.Buffer) {
 		command.PrintErrln(summary + ":")
-		lineLength := len(encoded)
-		if cli.IsTerminal(command.OutOrStdout()) {
-			lineLength = terminalLineLength
-		}
-		for line := range slices.Chunk(encoded, lineLength) {
-			text.Write(line)
-			text.WriteByte('\n')
+		if code != nil {
+			writeQR(command, text, code)
+		} else {
+			writePaymentText(command, text, encoded)
 		}
 	})
+}
+
+func writePaymentText(command *cobra.Command, text *bytes.Buffer, encoded []byte) {
+	lineLength := len(encoded)
+	if cli.IsTerminal(command.OutOrStdout()) {
+		lineLength = terminalLineLength
+	}
+	for line := range slices.Chunk(encoded, lineLength) {
+		text.Write(line)
+		text.WriteByte('\n')
+	}
 }
 
 func newResendCommand() *cobra.Command {
@@ -150,7 +197,7 @@ func newResendCommand() *cobra.Command {
 			if err != nil || id == 0 {
 				return buildUsageError("ID is %.20q, expected a whole number of at least 1", arguments[0])
 			}
-			sent := wallet.SendResult{ID: wallet.OperationID(id), IsRepeat: true}
+			sent := wallet.SendResult{ID: wallet.OperationID(id), IsRepeat: true, Unit: w.Fleet().GetUnit()}
 			sent.Payment, err = w.Payment(sent.ID)
 			if err != nil {
 				return err

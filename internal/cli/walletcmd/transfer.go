@@ -135,7 +135,8 @@ func newResumeCommand() *cobra.Command {
 }
 
 func writeTransfer(text *bytes.Buffer, verb string, result wallet.TransferResult) {
-	fmt.Fprintf(text, "%s %d of %s", verb, result.Saved, formatCoinCount(len(result.Coins)))
+	unit := result.Unit
+	fmt.Fprintf(text, "%s %s of %s", verb, unit.FormatNumber(result.Saved), unit.FormatAmount(result.SumAmount()))
 	if result.IsRepeat {
 		fmt.Fprintf(text, " (operation %d, started earlier)", result.ID)
 	}

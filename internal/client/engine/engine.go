@@ -120,6 +120,7 @@ func (e *Engine) Commit(entries []ledger.Entry, then func()) {
 			held, _ := e.Ledger.GetHolding(entry.Version.Coin)
 			entry.HeldGeneration = held.Generation
 		}
+		e.assignValue(entry)
 		//safeguard:drop unexplained-transfer-begins-gap
 		evidence = max(evidence, e.Ledger.FindEvidence(entry))
 		if entry.Kind == ledger.EntrySaved || entry.Kind == ledger.EntryAdopted {
@@ -145,6 +146,25 @@ func (e *Engine) Commit(entries []ledger.Entry, then func()) {
 				then()
 			}
 		})
+	}
+}
+
+// GetValue returns what coin id is worth. A stored value stands, also if the fleet file has been replaced by an older.
+func (e *Engine) GetValue(id coin.ID) coin.Value {
+	value, isFinal := e.Config.Fleet.GetValueTable().FindValue(id)
+	if isFinal {
+		return value
+	}
+	held, _ := e.Ledger.GetHolding(id)
+	return held.Value
+}
+
+// assignValue gives entry, which is not applied yet, the value of its coin if its kind has one.
+func (e *Engine) assignValue(entry *ledger.Entry) {
+	switch entry.Kind {
+	case ledger.EntryIntent, ledger.EntrySaved, ledger.EntryAdopted, ledger.EntrySent, ledger.EntrySpent:
+		entry.Value = max(e.GetValue(entry.Version.Coin), e.Ledger.FindIntentValue(entry))
+	default:
 	}
 }
 

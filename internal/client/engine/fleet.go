@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"crypto/hpke"
+	"slices"
 	"sync/atomic"
 
 	"example.com/lodestone/internal/channel"
@@ -20,6 +21,7 @@ type Fleet struct {
 	// Sequence is the number of successions that the wallet knows.
 	Sequence atomic.Uint32
 
+	values   atomic.Pointer[coin.ValueTable]
 	bindings [coin.MaxServers]atomic.Pointer[channel.Binding]
 	// sharedBindings holds the results of GetSharedBinding, and sharedUseCounts counts its calls.
 	sharedBindings  [coin.MaxServers]atomic.Pointer[channel.Binding]
@@ -67,4 +69,23 @@ func (f *Fleet) GetChannelKey(server coin.ServerIndex) hpke.PublicKey {
 		return binding.PublicKey
 	}
 	return f.ChannelKeys[server]
+}
+
+// SetValueTable replaces the value ranges with table, which includes them.
+func (f *Fleet) SetValueTable(table coin.ValueTable) { f.values.Store(&table) }
+
+// GetValueTable returns the value ranges that the wallet knows.
+func (f *Fleet) GetValueTable() coin.ValueTable {
+	if table := f.values.Load(); table != nil {
+		return *table
+	}
+	return nil
+}
+
+// MayLackValues reports whether a server at sequence may know a range for one of coins that the wallet lacks.
+func (f *Fleet) MayLackValues(sequence uint8, coins []coin.Version) bool {
+	return uint32(sequence) > f.Sequence.Load() && slices.ContainsFunc(coins, func(version coin.Version) bool {
+		_, isFinal := f.GetValueTable().FindValue(version.Coin)
+		return !isFinal
+	})
 }

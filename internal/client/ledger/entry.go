@@ -48,6 +48,10 @@ const (
 	EntryMoveConfirmed
 	// EntryEarlyOffer records that the wallet has given up a payment of a generation that did not exist yet.
 	EntryEarlyOffer
+	// EntryReserved keeps the held Version for the change of a receive: no other send, and no rotate, takes it.
+	EntryReserved
+	// EntryReleased ends the reservation of Version, as EntrySent does.
+	EntryReleased
 	// EntryKindLimit is one more than the highest kind.
 	EntryKindLimit
 )
@@ -85,6 +89,8 @@ type Entry struct {
 	Kind    EntryKind
 	Version coin.Version
 	Memo    coin.Memo
+	// Value is the coin's, in an EntryIntent, EntrySaved, EntryAdopted, EntrySent or EntrySpent.
+	Value coin.Value
 	// HeldGeneration is the generation of the coin that the wallet held before an EntrySaved,
 	// EntryAdopted or EntrySpent, or 0. The Host derives the history's balance changes from it. It is not stored.
 	HeldGeneration coin.Generation
@@ -97,6 +103,8 @@ type Entry struct {
 	IsLostRace bool
 	// IsMemoDerived means that the Memo of an EntryIntent derives from an idempotency key, so a restore keeps it.
 	IsMemoDerived bool
+	// IsReserved reserves the coin which an EntrySaved credits, or which an EntryIntent will; see EntryReserved.
+	IsReserved bool
 	// IsNewRecord means that no forgotten transfer has created the version of an EntrySaved. It is not stored.
 	IsNewRecord bool
 	// Mark is that of the coin which an EntrySaved or EntryAdopted credits, or which an EntryIntent will.

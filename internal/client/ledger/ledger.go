@@ -36,7 +36,10 @@ const (
 // Holding is one coin of a wallet. For StateIncoming and StateRotating, Version is the one being spent.
 type Holding struct {
 	coin.Version
+	Value coin.Value
 	State HoldingState
+	// IsReserved means that a receive may pay the coin as change or as a refund.
+	IsReserved bool
 	// IsCancelling means that the coin is in StateRotating and was sent.
 	IsCancelling bool
 	// IsRestored means that a forgotten payment may contain the coin; see Mark.
@@ -53,6 +56,8 @@ type holding struct {
 	generation coin.Generation
 	memo       coin.Memo
 	stamps     wire.Stamps
+	value      coin.Value
+	isReserved bool
 	isSent     bool
 	isRotating bool
 	mark       Mark
@@ -77,7 +82,8 @@ type Ledger struct {
 	intents            map[coin.Version]*Entry
 	provisional        map[coin.ID]provisionalCoin
 	// retired holds the latest maxRetiredCount versions that were credited and are no longer held.
-	retired []coin.Version
+	// It is nil until there is one.
+	retired *[]coin.Version
 	// sent indexes the holdings in StateSent.
 	sent map[coin.ID]struct{}
 	// order lists the owned coins from oldest to newest, among stale and repeated IDs.
@@ -100,6 +106,8 @@ type Ledger struct {
 	hostView *atomic.Pointer[HostView]
 	// restore is nil in most wallets.
 	restore *restoreState
+	// values is nil until the wallet has had a coin that is reserved, or worth more than 1.
+	values *valueIndex
 }
 
 // New returns an empty Ledger.
@@ -156,16 +164,19 @@ func (l *Ledger) applyEntry(entry *Entry) {
 	switch entry.Kind {
 	case EntryIntent:
 		intent := *entry
-		if replaced := l.intents[version]; replaced != nil && intent.Mark == MarkNone {
-			intent.Mark = replaced.Mark
+		if replaced := l.intents[version]; replaced != nil {
+			intent.Mark, intent.Value = cmp.Or(intent.Mark, replaced.Mark), max(intent.Value, replaced.Value)
+			intent.IsReserved = intent.IsReserved || replaced.IsReserved
 		}
-		lazymap.Put(&l.intents, version, &intent)
+		l.putIntent(&intent)
 		held.isRotating = true
 	case EntryRejected:
-		delete(l.intents, version)
+		l.removeIntent(version)
 		held.isRotating = false
 	case EntrySent:
-		held.isSent = true
+		held.isSent, held.isReserved = true, false
+	case EntryReserved, EntryReleased:
+		held.isReserved = entry.Kind == EntryReserved && !held.isSent
 	case EntryRecreated, EntryRestoring, EntryRestored, EntryEarlyOffer:
 		l.applyRestoreEntry(entry)
 		return
@@ -202,7 +213,7 @@ func (l *Ledger) applyEntry(entry *Entry) {
 
 func (l *Ledger) applySaved(entry *Entry) {
 	version := entry.Version
-	delete(l.intents, coin.Version{Coin: version.Coin, Generation: version.Generation - 1})
+	intent := l.removeIntent(coin.Version{Coin: version.Coin, Generation: version.Generation - 1})
 	if l.IsCredited(version) {
 		return
 	}
@@ -217,6 +228,7 @@ func (l *Ledger) applySaved(entry *Entry) {
 	l.putHolding(version.Coin, holding{
 		generation: version.Generation, memo: entry.Memo, stamps: entry.getStamps(),
 		isRotating: l.intents[version] != nil, mark: entry.Mark,
+		value: entry.Value, isReserved: entry.IsReserved || intent != nil && intent.IsReserved,
 	})
 	l.setUnconfirmedServers(version.Coin, entry.UnconfirmedServers)
 	l.newestStamps = l.newestStamps.Merge(entry.getStamps())
@@ -228,8 +240,32 @@ func (l *Ledger) find(version coin.Version) (holding, bool) {
 	return held, ok && held.generation == version.Generation
 }
 
+func (l *Ledger) putIntent(intent *Entry) {
+	l.removeIntent(intent.Version)
+	if intent.Value != 0 || intent.IsReserved {
+		l.requireValueIndex()
+	}
+	lazymap.Put(&l.intents, intent.Version, intent)
+	l.values.addIntent(intent, 1)
+}
+
+// removeIntent returns the intent that spent version, or nil.
+func (l *Ledger) removeIntent(version coin.Version) *Entry {
+	intent := l.intents[version]
+	if intent != nil {
+		delete(l.intents, version)
+		l.values.addIntent(intent, -1)
+	}
+	return intent
+}
+
 func (l *Ledger) removeHolding(id coin.ID) {
-	if held := l.holdings[id]; held.isRotating {
+	held, isHeld := l.holdings[id]
+	if !isHeld {
+		return
+	}
+	l.values.removeHolding(held)
+	if held.isRotating {
 		l.rotatingCount--
 	} else if held.isRestored() {
 		l.editRestore().restoredCount--
@@ -240,7 +276,11 @@ func (l *Ledger) removeHolding(id coin.ID) {
 
 func (l *Ledger) putHolding(id coin.ID, held holding) {
 	l.removeHolding(id)
+	if held.value != 0 || held.isReserved {
+		l.requireValueIndex()
+	}
 	l.holdings[id] = held
+	l.indexValue(id, held)
 	switch held.getState() {
 	case StateRotating:
 		l.rotatingCount++
@@ -275,10 +315,20 @@ func (l *Ledger) retire(version coin.Version) {
 		l.removeHolding(version.Coin)
 		delete(l.unconfirmedServers, version.Coin)
 	}
-	if len(l.retired) == maxRetiredCount {
-		l.retired = slices.Delete(l.retired, 0, 1)
+	if l.retired == nil {
+		l.retired = new([]coin.Version)
 	}
-	l.retired = append(l.retired, version)
+	if len(*l.retired) == maxRetiredCount {
+		*l.retired = slices.Delete(*l.retired, 0, 1)
+	}
+	*l.retired = append(*l.retired, version)
+}
+
+func (l *Ledger) getRetired() []coin.Version {
+	if l.retired == nil {
+		return nil
+	}
+	return *l.retired
 }
 
 func (l *Ledger) setUnconfirmedServers(id coin.ID, unconfirmedServers quorum.Set) {
@@ -291,8 +341,8 @@ func (l *Ledger) setUnconfirmedServers(id coin.ID, unconfirmedServers quorum.Set
 
 // GetEntries returns a short list of entries that restore the current state, in a fleet of size servers.
 func (l *Ledger) GetEntries(size quorum.Size) []Entry {
-	entries := make([]Entry, 0, len(l.retired)+len(l.holdings)+len(l.sent)+len(l.intents)+int(size))
-	for _, version := range l.retired {
+	entries := make([]Entry, 0, len(l.getRetired())+len(l.holdings)+len(l.sent)+len(l.intents)+int(size))
+	for _, version := range l.getRetired() {
 		entries = append(entries, Entry{Kind: EntrySpent, Version: version})
 	}
 	notOwned := slices.DeleteFunc(listKeys(l.holdings), l.IsOwned)
@@ -302,7 +352,8 @@ func (l *Ledger) GetEntries(size quorum.Size) []Entry {
 		entries = append(entries, Entry{Kind: EntrySaved, Version: version, Memo: l.holdings[id].memo, UnconfirmedServers: l.unconfirmedServers[id]})
 		//safeguard:drop compaction-keeps-stamps
 		entries[len(entries)-1].setStamps(l.holdings[id].stamps)
-		entries[len(entries)-1].Mark = l.holdings[id].mark
+		saved, held := &entries[len(entries)-1], l.holdings[id]
+		saved.Mark, saved.Value, saved.IsReserved = held.mark, held.value, held.isReserved
 		if l.holdings[id].isSent {
 			entries = append(entries, Entry{Kind: EntrySent, Version: version})
 		}

@@ -68,9 +68,9 @@ func (l *Ledger) ListHoldings(from coin.ID, limit int, states ...HoldingState) (
 		}
 	}
 	if slices.Contains(states, StateIncoming) {
-		for version := range l.intents {
+		for version, intent := range l.intents {
 			if l.isIncoming(version) && version.Coin >= from {
-				page = append(page, Holding{Version: version, State: StateIncoming})
+				page = append(page, Holding{Version: version, Value: intent.Value, State: StateIncoming})
 			}
 		}
 		slices.SortFunc(page, func(a, b Holding) int { return CompareVersions(a.Version, b.Version) })

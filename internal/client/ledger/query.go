@@ -87,7 +87,7 @@ func (l *Ledger) IsOwned(id coin.ID) bool {
 // IsCredited reports whether version is held or was recently retired.
 func (l *Ledger) IsCredited(version coin.Version) bool {
 	_, isHeld := l.find(version)
-	return isHeld || slices.Contains(l.retired, version)
+	return isHeld || slices.Contains(l.getRetired(), version)
 }
 
 // ListVersions returns, ascending and without repeats, the held versions of the
@@ -136,6 +136,7 @@ func (l *Ledger) describe(version coin.Version) Holding {
 	held := l.holdings[version.Coin]
 	return Holding{
 		Version: version, State: held.getState(), IsCancelling: held.isRotating && held.isSent,
+		Value: held.value, IsReserved: held.isReserved,
 		IsRestored: held.mark != MarkNone, UnconfirmedServers: l.findSuspectServers(version.Coin, held),
 	}
 }
@@ -146,9 +147,9 @@ func (l *Ledger) GetHoldings() []Holding {
 	for id, held := range l.holdings {
 		holdings = append(holdings, l.describe(coin.Version{Coin: id, Generation: held.generation}))
 	}
-	for version := range l.intents {
+	for version, intent := range l.intents {
 		if l.isIncoming(version) {
-			holdings = append(holdings, Holding{Version: version, State: StateIncoming})
+			holdings = append(holdings, Holding{Version: version, Value: intent.Value, State: StateIncoming})
 		}
 	}
 	slices.SortFunc(holdings, func(a, b Holding) int { return CompareVersions(a.Version, b.Version) })

@@ -61,6 +61,9 @@ func (l *Ledger) replaceMarks(replace func(Mark) Mark) {
 	for _, intent := range l.intents {
 		intent.Mark = replace(intent.Mark)
 	}
+	if l.values != nil {
+		l.buildValueIndex()
+	}
 }
 
 // FindMark returns the Mark of the coin that entry, an EntrySaved or EntryAdopted that is not applied yet, credits.
@@ -126,15 +129,19 @@ func buildRestoredCoinError(id coin.ID) error {
 // SelectRotation returns those of the held versions that a rotate takes, and changes versions. hasConsent means that
 // the user agrees to void forgotten payments. If the request names its coins, it takes all, or fails
 // with ErrRestoredCoins. Otherwise it takes the marked coins with that consent, and the others without it.
+// It takes no reserved coin.
 func (l *Ledger) SelectRotation(versions []coin.Version, namesCoins, hasConsent bool) ([]coin.Version, error) {
 	if !namesCoins {
 		return slices.DeleteFunc(versions, func(version coin.Version) bool {
-			return (l.holdings[version.Coin].mark != MarkNone) != hasConsent
+			return (l.holdings[version.Coin].mark != MarkNone) != hasConsent || l.IsReserved(version.Coin)
 		}), nil
 	}
 	for _, version := range versions {
 		if l.IsRestored(version.Coin) && !hasConsent {
 			return nil, buildRestoredCoinError(version.Coin)
+		}
+		if l.IsReserved(version.Coin) {
+			return nil, buildReservedCoinError(version.Coin)
 		}
 	}
 	return versions, nil

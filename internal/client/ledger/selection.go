@@ -31,9 +31,13 @@ func (l *Ledger) SelectHeldCoins(ids []coin.ID) ([]coin.Version, error) {
 	return l.ListVersions(slices.Clone(ids)), nil
 }
 
-// SelectOwnedCoins returns a copy of ids or, if ids is nil, the count newest owned coins
-// that are neither restored nor undecided. The caller must mark the coins as sent.
+// SelectOwnedCoins returns a copy of ids or, if ids is nil, the newest owned coins that are worth count
+// and are not restored, reserved or undecided. The caller must mark the coins as sent.
 func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
+	if ids == nil && l.values != nil {
+		versions, err := l.SelectAmount(Order{Amount: count})
+		return ListIDs(versions), err
+	}
 	//safeguard:drop send-takes-no-restored-coin
 	if err := l.checkNotRestored(ids, count); err != nil {
 		return nil, err
@@ -44,6 +48,9 @@ func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
 	if ids != nil {
 		if index := slices.IndexFunc(ids, func(id coin.ID) bool { return !l.IsOwned(id) }); index >= 0 {
 			return nil, fmt.Errorf("send coin %d: %w", ids[index], ErrNotOwned)
+		}
+		if index := slices.IndexFunc(ids, l.IsReserved); index >= 0 {
+			return nil, buildReservedCoinError(ids[index])
 		}
 		return slices.Clone(ids), nil
 	}
@@ -60,6 +67,15 @@ func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
 	}
 	l.trimOrder(selected)
 	return listKeys(selected), nil
+}
+
+// ListIDs returns the coin of each of versions.
+func ListIDs(versions []coin.Version) []coin.ID {
+	ids := make([]coin.ID, len(versions))
+	for index, version := range versions {
+		ids[index] = version.Coin
+	}
+	return ids
 }
 
 // trimOrder removes from the end of order the coins that are in selected or not owned.

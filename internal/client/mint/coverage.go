@@ -4,8 +4,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-
-	"example.com/lodestone/internal/protocol/quorum"
 )
 
 const (
@@ -35,8 +33,8 @@ func (c *coverage) addReply(start uint64, runs []uint32) {
 }
 
 // listSpans yields the consecutive spans from start on, up to the first ID that the replies leave open. An ID is used
-// if usedWitnessCount servers say so, and otherwise free if a quorum covers it. One server thus changes no span.
-func (c coverage) listSpans(size quorum.Size, start uint64) iter.Seq[span] {
+// if usedWitnessCount servers say so, and otherwise free if quorumSize cover it. One server thus changes no span.
+func (c coverage) listSpans(quorumSize int, start uint64) iter.Seq[span] {
 	return func(yield func(span) bool) {
 		for next := start; next < idLimit; {
 			end, coverCount, usedCount := uint64(idLimit), 0, 0
@@ -46,7 +44,7 @@ func (c coverage) listSpans(size quorum.Size, start uint64) iter.Seq[span] {
 				}
 			}
 			isFree := usedCount < usedWitnessCount
-			if isFree && coverCount < size.Quorum() || !yield(span{next, end, isFree}) {
+			if isFree && coverCount < quorumSize || !yield(span{next, end, isFree}) {
 				return
 			}
 			next = end

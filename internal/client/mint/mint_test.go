@@ -12,7 +12,7 @@ import (
 const size = quorum.Size(coin.MaxServers)
 
 func listFreeIDs(replies coverage) (ids []uint64) {
-	for decided := range replies.listSpans(size, 0) {
+	for decided := range replies.listSpans(size.Quorum(), 0) {
 		for id := decided.start; decided.isFree && id < decided.end; id++ {
 			ids = append(ids, id)
 		}

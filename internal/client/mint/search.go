@@ -5,6 +5,7 @@ package mint
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/lodestone/internal/client/engine"
@@ -26,17 +27,20 @@ type search struct {
 	reservations *Reservations
 	// ids holds the reserved IDs. Its capacity is the number that the caller needs.
 	ids []coin.ID
-	// next is the lowest ID that no page has decided.
+	// ranges holds those that are left. next is the lowest ID of the first that no page has decided.
+	ranges     []coin.ValueRange
 	next       uint64
 	page       *rpc.Exchange
 	retryTimer *engine.Timer
 }
 
-// FindIDs passes to done the lowest count free IDs, ascending, which it has added to reservations. The caller releases
-// them. After the timeout or an error done receives none. The only error of its own is [ErrNoFreeID].
-func FindIDs(c *rpc.Caller, reservations *Reservations, count int, timeout time.Duration, done func([]coin.ID, error),
+// FindIDs passes to done the lowest count free IDs with value, ascending, which it has added to reservations. The caller
+// releases them. After the timeout or an error done receives none. The only error of its own is [ErrNoFreeID].
+func FindIDs(c *rpc.Caller, reservations *Reservations, value coin.Value, count int, timeout time.Duration,
+	done func([]coin.ID, error),
 ) engine.Cancel {
 	s := &search{caller: c, reservations: reservations, ids: make([]coin.ID, 0, count)}
+	s.ranges = listRanges(c.Engine.Config.Fleet.GetValueTable(), value)
 	s.Operation = c.Engine.StartOperation(timeout, func(err error) {
 		s.page.Close()
 		s.retryTimer.Stop()
@@ -53,8 +57,22 @@ func FindIDs(c *rpc.Caller, reservations *Reservations, count int, timeout time.
 	return s.Cancel
 }
 
+// listRanges returns the IDs that a mint of value may take.
+func listRanges(table coin.ValueTable, value coin.Value) []coin.ValueRange {
+	if value == 0 {
+		return []coin.ValueRange{{Last: coin.FirstRangeID - 1}, {First: coin.LastRangeID + 1, Last: idLimit - 1}}
+	}
+	return slices.DeleteFunc(slices.Clone(table), func(item coin.ValueRange) bool { return item.Value != value })
+}
+
 // requestPage asks for the IDs from s.next on.
 func (s *search) requestPage() {
+	s.ranges = slices.DeleteFunc(s.ranges, func(item coin.ValueRange) bool { return uint64(item.Last) < s.next })
+	if len(s.ranges) == 0 {
+		s.End(ErrNoFreeID)
+		return
+	}
+	s.next = max(s.next, uint64(s.ranges[0].First))
 	e, start := s.caller.Engine, s.next
 	count := min(cap(s.ids)-len(s.ids)+s.reservations.countIDs(), wire.MaxFreeIDs)
 	request := &wire.Request{Op: wire.OpFreeIDs}
@@ -89,9 +107,11 @@ func (s *search) requestPage() {
 	page.Start(rpc.Path{})
 }
 
-// takeIDs reserves the free IDs that replies decide, and ends s if they suffice or are the last.
+// takeIDs reserves the free IDs that replies decide, up to the end of the range, and ends s if they suffice.
 func (s *search) takeIDs(replies coverage) {
-	for decided := range replies.listSpans(s.caller.Engine.Size, s.next) {
+	end := uint64(s.ranges[0].Last) + 1
+	for decided := range replies.listSpans(s.caller.Engine.Size.Quorum(), s.next) {
+		decided.end = min(decided.end, end)
 		s.next = decided.end
 		if decided.isFree {
 			s.ids = s.reservations.reserveSpan(s.ids, decided, s.isOwn)
@@ -100,9 +120,9 @@ func (s *search) takeIDs(replies coverage) {
 			s.End(nil)
 			return
 		}
-	}
-	if s.next == idLimit {
-		s.End(ErrNoFreeID)
+		if s.next == end {
+			return
+		}
 	}
 }
 

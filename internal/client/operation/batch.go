@@ -4,14 +4,13 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/protocol/coin"
 )
 
 // Change is one atomic update of a wallet. Its parts apply in the order of the fields, and each may be absent.
 type Change struct {
 	// Started is a new operation, which belongs to the Storage afterwards. Its ID may be read once it is synced.
 	Started *Record
-	// ID selects the stored operation for the fields up to EndsLostCoins, or is 0.
+	// ID selects the stored operation for the fields up to Settlement, or is 0.
 	ID uint64
 	// NewKey replaces the key. The empty key releases the caller's key, or the automatic one.
 	NewKey *string
@@ -20,23 +19,35 @@ type Change struct {
 	// IsResumed gives an unreported operation the state ResumeDue.
 	IsResumed bool
 	// Replacements take the places of the first coins with [Coin.NeedsID]. EndsLostCoins makes the others gone.
-	Replacements  []coin.Version
+	Replacements  []Coin
 	EndsLostCoins bool
-	Entries       []client.Entry
+	// Settlement, unless it is RepaymentDue, is the final state of a receive. Started is then its send, or nil.
+	Settlement RepaymentState
+	Entries    []client.Entry
 }
 
 // Write is the new state of one operation.
 type Write struct {
-	// Record has ID 0 if it is new. The Storage then assigns the ID. It must not retain or otherwise modify Record.
+	// Record has ID 0 if it is new. The Storage then calls AssignID. It must not retain or modify Record.
 	Record *Record
 	// Previous is the stored state, or nil for a new operation. The statuses in its Coins may be newer.
 	Previous *Record
+	// repayment is that of the receive, later in the Batch, whose change or refund Record is. It may be nil.
+	repayment *Repayment
+}
+
+// AssignID gives the new Record its id. It must precede the storage of the later Writes of the Batch.
+func (w *Write) AssignID(id uint64) {
+	w.Record.ID = id
+	if w.repayment != nil {
+		w.repayment.LinkedID = id
+	}
 }
 
 // Batch is what a Storage writes atomically for some changes.
 type Batch struct {
 	Entries []client.Entry
-	// Writes is in the order of each operation's first change.
+	// Writes is in the order of each operation's first change, except that a receive follows its repayment.
 	Writes []Write
 }
 
@@ -78,6 +89,9 @@ func (t *Tracker) updateRecord(record *Record, change *Change) {
 	}
 	if change.IsResumed && record.IsUnreported() {
 		record.ReportState = ResumeDue
+	}
+	if change.Settlement != RepaymentDue {
+		t.settleRecord(record, change)
 	}
 	t.updateLostCoins(record, change)
 }

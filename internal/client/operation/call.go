@@ -50,6 +50,12 @@ type Result struct {
 	IsCancelling bool
 	// Unreported holds the operations whose final outcome a deferred call has returned.
 	Unreported []uint64
+	// RepaymentState is valid if IsAllOrNothing. RepaymentSend is the change or refund of that receive, or nil.
+	IsAllOrNothing bool
+	RepaymentState RepaymentState
+	RepaymentSend  *Record
+	// IsUnsettled means that a settlement has left a receive unsettled.
+	IsUnsettled bool
 }
 
 // HasPendingCoins reports whether any of Coins is open.
@@ -118,7 +124,7 @@ func (c *Call) Step(timeout time.Duration) State {
 	return StateFinished
 }
 
-// Supply gives a mint [Call.CountNeededIDs] coins, for which the wallet has no intent.
+// Supply gives a mint its coins, or those of [Call.ListLostValues], for which the wallet has no intent.
 func (c *Call) Supply(offers []client.Offer) { c.request.Offers = offers }
 
 // Abort finishes c with err. It is valid in StateAwaitsKey, StateNeedsApproval and StateNeedsIDs.
@@ -165,6 +171,14 @@ func (c *Call) acquireKey(name string, wake func()) bool {
 	}
 	c.heldKeys = append(c.heldKeys, name)
 	return true
+}
+
+// releaseKey releases the lock name if c holds it.
+func (c *Call) releaseKey(name string) {
+	if index := slices.Index(c.heldKeys, name); index >= 0 {
+		c.heldKeys = slices.Delete(c.heldKeys, index, index+1)
+		c.machine.keys.release(name)
+	}
 }
 
 // commit continues with next once changes, which may be none, and all earlier ones are synced.

@@ -18,5 +18,11 @@
 // A request acquires its key, looks it up, and if it is new, waits for its host's approval. It then stores its
 // operation, awaits the servers, and reads its result from the stored records, never from the replies.
 //
-// A [Tracker] derives those records from the client's entries. The Storage writes each [Batch] that it returns.
+// # Repayments
+//
+// An all-or-nothing receive is stored with reservations for its own coins and for those of its change. Once every coin
+// is decided, one write settles it: that stores the send of its change or refund, and ends the reservations.
+// The receive's call does that, or a repeat, a resume or [Machine.StartSettlement].
+//
+// A [Tracker] derives the records from the client's entries. The Storage writes each [Batch] that it returns.
 package operation

@@ -17,6 +17,10 @@ var (
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 	// ErrNotHeld is client.ErrNotOwned for a coin that is not in the wallet at all.
 	ErrNotHeld = fmt.Errorf("%w", client.ErrNotOwned)
+	// ErrNoChange means that the wallet cannot pay the change of a receive.
+	ErrNoChange = errors.New("no change")
+	// ErrAlreadyReceived means that the wallet credited a coin of the payment earlier.
+	ErrAlreadyReceived = errors.New("already received")
 	// ErrInconsistent means that the history and the ledger contradict each other.
 	ErrInconsistent = errors.New("the history is inconsistent")
 )
@@ -24,3 +28,7 @@ var (
 var errKeyInGap = fmt.Errorf("%w: the wallet has returned to an earlier state, so it may have forgotten that this "+
 	"idempotency key has paid; this call changed nothing; if the key is newer than the gap, name the current "+
 	"restore ID, and otherwise settle it with the payee before the gap is acknowledged", ErrOutcomeUnknown)
+
+var errKeyInSearch = fmt.Errorf("%w: the wallet is still searching for its coins, so it may have forgotten that this "+
+	"idempotency key has paid change or a refund; this call changed nothing; repeat it after the search, or name "+
+	"the current restore ID if the key is newer than the gap", ErrOutcomeUnknown)

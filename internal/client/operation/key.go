@@ -155,8 +155,10 @@ func (c *Call) routeRequest() State {
 
 // checkGap returns an error that wraps ErrOutcomeUnknown if the new request may repeat a forgotten one, and pay again.
 func (c *Call) checkGap(acceptsUnknownKey func(client.RestoreID) bool) error {
+	//safeguard:replace gap-covers-repayments c.request.mayRepay() => false
+	mayPay := c.record.IsSendOrMint() || c.request.mayRepay()
 	//safeguard:false gap-refuses-unknown-key
-	if c.request.Key != "" && c.record.IsSendOrMint() && !acceptsUnknownKey(c.request.RestoreID) {
+	if c.request.Key != "" && mayPay && !acceptsUnknownKey(c.request.RestoreID) {
 		return errKeyInGap
 	}
 	return nil

@@ -24,7 +24,7 @@ type Storage interface {
 	ListOperationsByKey(key string) ([]*Record, error)
 	// ListUnkeyedOperations returns the operations of kind and digest for which HasAutomaticKey is true.
 	ListUnkeyedOperations(kind Kind, digest []byte) ([]*Record, error)
-	// ListOpenOperations returns the operations that have a coin with StatusOpen.
+	// ListOpenOperations returns the operations for which IsOpen is true.
 	ListOpenOperations() ([]*Record, error)
 	// ListUnreportedOperations returns the operations for which IsUnreported is true.
 	ListUnreportedOperations() ([]*Record, error)
@@ -45,6 +45,8 @@ type Machine struct {
 	starting *Record
 	// replacedID is starting for the stored mint whose lost coins the next intents replace, or 0.
 	replacedID uint64
+	// settlement is starting for the Change that the next entries belong to, or nil.
+	settlement *Change
 }
 
 // Init prepares m. The Host of c must pass its entries to [Machine.Append].
@@ -55,10 +57,14 @@ func (m *Machine) Append(entries []client.Entry, done func(error)) {
 	change := Change{Entries: entries}
 	if m.starting != nil && slices.ContainsFunc(entries, isStartEntry) {
 		change.Started, m.starting = m.starting, nil
-		for index := range entries {
-			if entries[index].Kind == client.EntrySent {
-				change.Started.AddCoin(Coin{Version: entries[index].Version})
-			}
+	}
+	if m.settlement != nil {
+		change, m.settlement = *m.settlement, nil
+		change.Entries = entries
+	}
+	for index := 0; index < len(entries) && change.Started != nil; index++ {
+		if entry := &entries[index]; entry.Kind == client.EntrySent {
+			change.Started.AddCoin(Coin{Version: entry.Version, Value: entry.Value})
 		}
 	}
 	if m.replacedID != 0 && slices.ContainsFunc(entries, isStartEntry) {

@@ -4,22 +4,20 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // NeedsID reports whether c belongs to a mint that has lost its ID to another, and has no other yet.
 func (c Coin) NeedsID() bool { return c.HasLostRace && c.Status == StatusOpen }
 
-// CountNeededIDs returns the number of offers that [Call.Supply] expects for a mint.
-func (c *Call) CountNeededIDs() (count int) {
-	if c.result.ID == 0 {
-		return c.request.Count
-	}
+// ListLostValues returns the value of each offer that [Call.Supply] expects in StateNeedsIDs, and nil for a new mint.
+func (c *Call) ListLostValues() (values []coin.Value) {
 	for _, item := range c.result.Coins {
 		if item.NeedsID() {
-			count++
+			values = append(values, item.Value)
 		}
 	}
-	return count
+	return values
 }
 
 // mayReplaceIDs reports whether c is a mint whose result lacks nothing but the replacements of lost IDs.
@@ -70,7 +68,7 @@ func (change *Change) addReplacements(id uint64) {
 	change.ID = id
 	for index := range change.Entries {
 		if entry := &change.Entries[index]; entry.Kind == client.EntryIntent {
-			change.Replacements = append(change.Replacements, entry.Version)
+			change.Replacements = append(change.Replacements, Coin{Version: entry.Version, Value: entry.Value})
 		}
 	}
 }
@@ -82,7 +80,7 @@ func (t *Tracker) updateLostCoins(record *Record, change *Change) {
 		switch item := &record.Coins[index]; {
 		case !item.NeedsID():
 		case len(replacements) > 0:
-			*item, replacements = Coin{Version: replacements[0]}, replacements[1:]
+			*item, replacements = replacements[0], replacements[1:]
 			t.trackCoin(record, index)
 		case change.EndsLostCoins:
 			item.Status = StatusGone

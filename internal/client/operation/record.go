@@ -74,6 +74,7 @@ const (
 // Coin is one coin of a Record. For a transfer, Version is the version spent.
 type Coin struct {
 	coin.Version
+	Value  coin.Value
 	Status Status
 	// Memo is that of the record which a copy of the wallet saved for this coin, or zero. It shows the copy's key.
 	Memo coin.Memo
@@ -102,13 +103,17 @@ type Record struct {
 	Coins   []Coin
 	// StatusCounts holds the number of coins with each status.
 	StatusCounts [StatusLimit]int
-	// BalanceChange is the operation's share of the number of held coins. The Tracker computes it.
+	// BalanceChange is the operation's share of the value of the held coins. The Tracker computes it.
 	BalanceChange int
-	// UncertainCount counts the coins of a KindSend or KindReceive whose status says only
+	// UncertainCount is the value of the coins of a KindSend or KindReceive whose status says only
 	// whether the wallet has them.
 	UncertainCount int
 	// RestoreID is the one that was current when a KindMint was stored.
 	RestoreID client.RestoreID
+	// Repayment is nil except in an all-or-nothing receive, and in the send of its change or refund.
+	Repayment *Repayment
+	// SummaryAmounts is the result of SumAmounts if Coins is truncated and any coin is worth more than 1, or nil.
+	SummaryAmounts *[StatusLimit]int
 	// isChanged means that the record is in the next batch of a Tracker.
 	isChanged bool
 }
@@ -128,7 +133,7 @@ func (r *Record) RecountStatuses() {
 	for _, item := range r.Coins {
 		r.StatusCounts[item.Status]++
 		if item.IsUncertain {
-			r.UncertainCount++
+			r.UncertainCount += item.Value.GetAmount()
 		}
 	}
 }
@@ -140,6 +145,36 @@ func (r *Record) CountCoins() (count int) {
 	}
 	return count
 }
+
+// SumAmounts returns the value of the coins with each status. The coins of a KindRepair count as 1.
+func (r *Record) SumAmounts() [StatusLimit]int {
+	if r.SummaryAmounts != nil {
+		return *r.SummaryAmounts
+	}
+	amounts := r.StatusCounts
+	for _, item := range r.Coins {
+		amounts[item.Status] += item.Value.GetAmount() - 1
+	}
+	return amounts
+}
+
+// Truncate returns a copy of r with its sums and at most coinCount coins, and without the coins of its change.
+func (r *Record) Truncate(coinCount int) Record {
+	summary := *r
+	if len(r.Coins) > coinCount {
+		summary.Coins = r.Coins[:coinCount]
+		if amounts := r.SumAmounts(); amounts != r.StatusCounts {
+			summary.SummaryAmounts = &amounts
+		}
+	}
+	if r.IsUnsettled() {
+		summary.Repayment = &Repayment{Price: r.Repayment.Price}
+	}
+	return summary
+}
+
+// IsOpen reports whether r has an open coin, or is unsettled.
+func (r *Record) IsOpen() bool { return r.StatusCounts[StatusOpen] > 0 || r.IsUnsettled() }
 
 // ListOpenVersions returns the coins with StatusOpen.
 func (r *Record) ListOpenVersions() (versions []coin.Version) {

@@ -18,9 +18,14 @@ func (c *Call) readOutcomes() State {
 	} else {
 		err = c.readNewOutcomes()
 	}
+	if err == nil {
+		err = c.readRepayment()
+	}
 	switch {
 	case err != nil:
 		return c.finish(err)
+	case c.result.IsAllOrNothing && c.result.RepaymentState == RepaymentDue && !c.result.HasPendingCoins():
+		return c.settleRecords(c.reported, (*Call).readOutcomes)
 	case c.mayReplaceIDs():
 		return c.continueWith((*Call).requestIDs)
 	case len(c.credited) > 0 && !c.result.HasPendingCoins():

@@ -25,15 +25,23 @@ type Request struct {
 	Time time.Time
 	// Key is the caller's idempotency key, or empty.
 	Key string
-	// RestoreID is the one that was current when the caller created the Key of a send or mint, or 0.
+	// RestoreID is the one that was current when the caller created the Key of a request that pays, or 0.
 	RestoreID client.RestoreID
 	// IsDeferred keeps an operation without a Key unreported until [Machine.StartReport].
 	IsDeferred bool
 	// Destination is part of the automatic key of a deferred send.
 	Destination string
 
-	// Count is the number of coins of a mint, or of a send without IDs.
+	// Count is the amount of a mint, or of a send without IDs.
 	Count int
+	// MaxAmount is that of the client.Order of a send. MaxCoins is that of a send, or of the change of a receive.
+	MaxAmount, MaxCoins int
+	// Denomination is the value of each coin of a mint, or 0 if its host chooses.
+	Denomination int
+	// IsAllOrNothing makes a receive refund its coins unless it gets all. With a Price, which
+	// is at most the value of Offers, it otherwise pays back the rest as change.
+	IsAllOrNothing bool
+	Price          int
 	// IDs names the coins of a send, cancel or rotate. Without IDs and
 	// PaymentID, a cancel takes every sent coin, and a rotate every owned one.
 	IDs []coin.ID
@@ -65,6 +73,9 @@ func (r *Request) buildRecord(ids []coin.ID) *Record {
 		parameters = fmt.Append(nil, ids)
 	}
 	digest := sha256.Sum256(parameters)
+	if r.MaxAmount != 0 || r.Denomination != 0 || r.IsAllOrNothing {
+		digest = sha256.Sum256(fmt.Append(digest[:], r.MaxAmount, r.Denomination, r.IsAllOrNothing, r.Price))
+	}
 	record.RequestDigest = digest[:size]
 	return record
 }

@@ -3,6 +3,7 @@ package operation
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/ledger"
@@ -16,9 +17,10 @@ var intentStatuses = [...]Status{
 
 // StartResume returns the Call that drives every pending transfer. Its result has all coins of each operation of
 // listResumableRecords that is finished then, unless a concurrent call reports it, and the open coins of the others.
+// It settles the all-or-nothing receives, and leaves their reports to their repeats, which return their repayments.
 // isDeferred is [Request.IsDeferred].
-func (m *Machine) StartResume(isDeferred bool, wake func()) *Call {
-	return &Call{machine: m, request: Request{IsDeferred: isDeferred}, wake: wake, next: func(c *Call) State {
+func (m *Machine) StartResume(isDeferred bool, now time.Time, wake func()) *Call {
+	return &Call{machine: m, request: Request{IsDeferred: isDeferred, Time: now}, wake: wake, next: func(c *Call) State {
 		// An intent that is listed first, and synced, has its operation in the history for as long as it is pending.
 		c.orphans = m.client.ListIntentVersions()
 		return c.commit(nil, (*Call).findResumable)
@@ -51,7 +53,7 @@ func (m *Machine) listResumableRecords(isDeferred bool) ([]*Record, error) {
 		lacksRepeat := record.Kind == KindReceive && len(record.RequestDigest) == 0 &&
 			record.StatusCounts[StatusSaved] > 0
 		isDue := record.ReportState == ResumeDue || isDeferred && record.ReportState == ReportDue
-		return !record.IsPendingTransfer() && record.Kind != KindMint && !isDue && !lacksRepeat
+		return !record.IsPendingTransfer() && !record.IsUnsettled() && record.Kind != KindMint && !isDue && !lacksRepeat
 	})
 	slices.SortFunc(records, func(a, b *Record) int { return cmp.Compare(a.ID, b.ID) })
 	return slices.CompactFunc(records, func(a, b *Record) bool { return a.ID == b.ID }), err
@@ -68,7 +70,9 @@ func (c *Call) awaitResumable() State {
 		}
 	}
 	c.orphans = slices.DeleteFunc(c.orphans, func(version coin.Version) bool { return hasOperation[version] })
-	return c.awaitIntents(append(versions, c.orphans...), (*Call).readResumed)
+	return c.awaitIntents(append(versions, c.orphans...), func(c *Call) State {
+		return c.settleRecords(c.continued, (*Call).readResumed)
+	})
 }
 
 // readResumed sorts the continued operations into those that need no claim, which it keeps, and the unreported ones.
@@ -83,6 +87,7 @@ func (c *Call) readResumed() State {
 		case record.IsPendingTransfer():
 			record.Coins = slices.DeleteFunc(record.Coins, func(item Coin) bool { return item.Status != StatusOpen })
 			listed = append(listed, record)
+		case record.Repayment != nil:
 		case record.IsUnreported():
 			unreported = append(unreported, record)
 		case record.HasCallerKey() || record.Kind == KindRotate:

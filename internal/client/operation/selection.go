@@ -13,18 +13,6 @@ var stateNames = [...]string{
 	client.StateIncoming: "incoming", client.StateRotating: "rotating",
 }
 
-// checkSendable returns why the wallet cannot send ids or, if that is nil, count coins.
-func (m *Machine) checkSendable(ids []coin.ID, count int) error {
-	if ids != nil {
-		_, err := m.selectCoins(ids, client.StateOwned, false)
-		return err
-	}
-	if ownedCount := m.client.CountOwned(); count > ownedCount {
-		return fmt.Errorf("%w: %d requested, %d owned", client.ErrInsufficientCoins, count, ownedCount)
-	}
-	return nil
-}
-
 // selectCoins returns the coins in state, or ids, each of which must be in state, if there are any.
 // With includesRotating, a coin keeps its state until its cancel or rotate is saved.
 func (m *Machine) selectCoins(ids []coin.ID, state client.HoldingState, includesRotating bool,

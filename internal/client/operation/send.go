@@ -6,12 +6,17 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // startSend marks the request's coins as sent. The caller holds the selection mutex.
 func (c *Call) startSend() State {
-	m, count := c.machine, c.request.Count+len(c.ids)
-	err := m.checkSendable(c.ids, count)
+	m, ids := c.machine, c.ids
+	var err error
+	if ids != nil {
+		_, err = m.selectCoins(ids, client.StateOwned, false)
+	}
 	if err != nil {
 		return c.finish(err)
 	}
@@ -19,11 +24,14 @@ func (c *Call) startSend() State {
 	m.client.RunLocked(func(locked client.Locked) {
 		// The approval may have asked the servers, and found a gap.
 		err = c.checkGap(locked.AcceptsUnknownKey)
+		if err == nil && ids == nil {
+			ids, err = c.selectAmount(locked)
+		}
 		if err != nil {
 			return
 		}
 		c.isStored = m.storeWith(c.record, func() {
-			locked.Send(c.ids, count, func(offers []client.Offer, err error) {
+			locked.Send(ids, 0, func(offers []client.Offer, err error) {
 				c.result.Offers, c.transferErr = offers, err
 				c.wake()
 			})
@@ -33,6 +41,12 @@ func (c *Call) startSend() State {
 		return c.finish(err)
 	}
 	return StateAwaitsStorage
+}
+
+func (c *Call) selectAmount(locked client.Locked) ([]coin.ID, error) {
+	r := &c.request
+	versions, err := locked.SelectAmount(client.Order{Amount: r.Count, MaxAmount: r.MaxAmount, MaxCoins: r.MaxCoins})
+	return ledger.ListIDs(versions), err
 }
 
 func (c *Call) reportSend() State {

@@ -95,41 +95,42 @@ func (t *Tracker) findTracked(stored *Record) *Record {
 func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 	version, held := entry.Version, coin.Version{Coin: entry.Version.Coin, Generation: entry.HeldGeneration}
 	payer, payee := t.settleCoins(entry, now)
-	found := Coin{Version: version, Status: StatusSaved, Memo: entry.Memo}
+	amount, found := entry.Value.GetAmount(), Coin{Version: version, Value: entry.Value, Status: StatusSaved, Memo: entry.Memo}
 	switch entry.Kind {
 	case client.EntrySpent:
 		if held == version {
-			t.recordDeparture(payer, held, now)
+			t.recordDeparture(payer, held, entry.Value, now)
 		}
 	case client.EntrySaved, client.EntryAdopted:
 		if held == version || isRetained(entry) || entry.Fate == client.FateUncertain && payer == nil && payee == nil {
 			if payee == nil && held != version { // A copy has cancelled or rotated the coin.
 				t.addToImplicitOperation(&t.found, KindRestore, found, now)
 			} else if payer != nil && payee != nil { // The wallet has received its own payment.
-				payer.BalanceChange--
-				payee.BalanceChange++
+				payer.BalanceChange -= amount
+				payee.BalanceChange += amount
 			}
 			return
 		}
 		if payee == nil {
 			payee = t.addToImplicitOperation(&t.found, KindRestore, found, now)
 		}
-		payee.BalanceChange++
+		payee.BalanceChange += amount
 		if held.Generation > version.Generation {
-			t.recordDeparture(nil, version, now)
+			t.recordDeparture(nil, version, entry.Value, now)
 		} else if held.Generation > 0 {
-			t.recordDeparture(payer, held, now)
+			t.recordDeparture(payer, held, entry.Value, now)
 		}
 	default:
 	}
 }
 
 // recordDeparture charges version to payer, or to another copy of the wallet if payer is nil.
-func (t *Tracker) recordDeparture(payer *Record, version coin.Version, now time.Time) {
+func (t *Tracker) recordDeparture(payer *Record, version coin.Version, value coin.Value, now time.Time) {
 	if payer == nil {
-		payer = t.addToImplicitOperation(&t.spent, KindSpent, Coin{Version: version, Status: StatusGone}, now)
+		item := Coin{Version: version, Value: value, Status: StatusGone}
+		payer = t.addToImplicitOperation(&t.spent, KindSpent, item, now)
 	}
-	payer.BalanceChange--
+	payer.BalanceChange -= value.GetAmount()
 }
 
 func (t *Tracker) addToImplicitOperation(operation **Record, kind Kind, item Coin, now time.Time) *Record {
@@ -170,7 +171,7 @@ func (t *Tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee 
 		operation.StatusCounts[item.Status]++
 		item.IsUncertain = entry.Fate == client.FateUncertain && operation.Kind == KindReceive && item.Status == StatusGone
 		if item.IsUncertain || entry.Fate == client.FateUncertain && operation.Kind == KindSend {
-			operation.UncertainCount++
+			operation.UncertainCount += item.Value.GetAmount()
 		}
 		switch {
 		case operation.Kind != KindSend:

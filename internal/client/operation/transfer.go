@@ -60,7 +60,7 @@ func (c *Call) planCoins() ([]Coin, error) {
 func listOfferedCoins(offers []client.Offer) []Coin {
 	coins := make([]Coin, len(offers))
 	for index := range offers {
-		coins[index].Version = offers[index].Version
+		coins[index].Version, coins[index].Value = offers[index].Version, offers[index].Value
 	}
 	return coins
 }
@@ -72,6 +72,10 @@ func (c *Call) startTransfer(locked client.Locked, coins []Coin) error {
 		return err
 	}
 	offers, hasNewIntent, err := c.selectOpenOffers(locked, coins)
+	var reserved []coin.Version
+	if err == nil && c.request.IsAllOrNothing {
+		reserved, err = c.planRepayment(locked, coins, offers)
+	}
 	if err != nil {
 		return err
 	}
@@ -84,7 +88,7 @@ func (c *Call) startTransfer(locked client.Locked, coins []Coin) error {
 		if c.request.Offers == nil {
 			c.cancelWait = locked.Rotate(listOfferIDs(offers), c.request.Key, c.timeout, c.handleOutcomes)
 		} else {
-			c.cancelWait = locked.Receive(offers, c.request.Key, c.timeout, c.handleOutcomes)
+			c.cancelWait = locked.ReceiveReserving(offers, reserved, c.request.Key, c.timeout, c.handleOutcomes)
 		}
 	}
 	if hasNewIntent {
@@ -105,6 +109,7 @@ func (c *Call) selectOpenOffers(locked client.Locked, coins []Coin,
 ) (offers []client.Offer, hasNewIntent bool, err error) {
 	for index := range coins {
 		item := &coins[index]
+		item.Value = max(item.Value, locked.GetValue(item.Coin))
 		offer := client.Offer{Version: item.Version}
 		if c.request.Offers != nil {
 			offer = c.request.Offers[index]

@@ -187,6 +187,15 @@ func (c *Caller) HandleEnvelope(envelope wire.Envelope) {
 	if err != nil || !isAnswerTo(&reply, k.Request) {
 		return
 	}
+	// 14 servers knew a range before any coin in it was minted. So the others are no quorum, and a wallet that ignores
+	// these replies until it has the succession stores no coin with a wrong value. The Observer starts that download.
+	//safeguard:false reply-waits-for-value-range
+	if c.Engine.Config.Fleet.MayLackValues(reply.FleetSequence, k.Request.Coins) {
+		if c.Engine.Config.Observer != nil {
+			c.Engine.Config.Observer.ObserveReply(k.Server, k.Request, &reply, k.original.SentAt)
+		}
+		return
+	}
 	if reply.Status == wire.StatusBusy {
 		if k.Request.Op == wire.OpVote {
 			c.Load.NeedsAdmission, c.loadAt = true, c.Engine.Now()

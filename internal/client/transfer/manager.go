@@ -84,6 +84,8 @@ func (m *Manager) trackIntent(stored *ledger.Entry) *intent {
 
 // outcomeOperation waits for the outcomes of some intents.
 type outcomeOperation struct {
+	// reservations are stored with the operation's new intents.
+	reservations []ledger.Entry
 	*engine.Operation
 	results      []Result
 	pendingCount int
@@ -125,7 +127,7 @@ func (m *Manager) driveIntents(o *outcomeOperation, entries []ledger.Entry) {
 	var transfers []*transfer
 	start := func() { m.queue.submit(transfers) }
 	if len(newEntries) > 0 {
-		if err := m.storeIntents(newEntries, o.key, start); err != nil {
+		if err := m.storeIntents(newEntries, o, start); err != nil {
 			o.results = nil
 			o.End(err)
 			return
@@ -158,15 +160,15 @@ func (m *Manager) driveIntents(o *outcomeOperation, entries []ledger.Entry) {
 }
 
 // storeIntents stores entries, unless the backlog is full, and calls then once they are synced.
-func (m *Manager) storeIntents(entries []ledger.Entry, key string, then func()) error {
+func (m *Manager) storeIntents(entries []ledger.Entry, o *outcomeOperation, then func()) error {
 	cost, err := m.admit(len(entries))
 	if err != nil {
 		return err
 	}
 	last := entries[len(entries)-1].Version
-	m.assignMemos(entries, key)
+	m.assignMemos(entries, o.key)
 	m.markRepeatableIntents(entries)
-	m.engine.Commit(entries, then)
+	m.engine.Commit(append(entries, o.reservations...), then)
 	m.trackIntent(m.engine.Ledger.FindIntent(last)).cost = cost
 	for index := range entries {
 		pending := m.trackIntent(m.engine.Ledger.FindIntent(entries[index].Version))

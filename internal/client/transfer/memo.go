@@ -40,6 +40,7 @@ func (m *Manager) BuildRecreationEntries() []ledger.Entry {
 			entries = append(entries, ledger.Entry{
 				Kind: ledger.EntryIntent, Version: pending.Version,
 				Tokens: pending.Tokens, MintSignature: pending.MintSignature, Mark: pending.Mark,
+				Value: pending.Value, IsReserved: pending.IsReserved,
 			})
 		}
 	}

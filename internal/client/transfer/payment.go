@@ -24,6 +24,10 @@ type Offer struct {
 	coin.Version
 	Tokens        []coin.SpendToken
 	MintSignature *[64]byte
+	// Value is what the coin is worth. A transfer takes the value from the fleet's ranges instead.
+	Value coin.Value
+	// IsReserved keeps the received coin from sends and rotates until EndReservations.
+	IsReserved bool
 }
 
 // Outcome is the result of a transfer for one coin.
@@ -60,16 +64,15 @@ type Result struct {
 
 // Send marks coins as sent and, once that is synced, passes their offers to done.
 func (m *Manager) Send(ids []coin.ID, count int, reference uint64, done func([]Offer, error)) {
-	var versions []coin.Version
+	var offers []Offer
 	o := m.engine.StartOperation(0, func(err error) {
 		m.engine.QueueCallback(func() {
 			if err != nil {
 				done(nil, err)
 				return
 			}
-			offers := make([]Offer, len(versions))
-			m.engine.ForEach(len(versions), func(index int) {
-				offers[index] = Offer{Version: versions[index], Tokens: m.engine.Config.Seed.DeriveTokens(versions[index], int(m.engine.Size))}
+			m.engine.ForEach(len(offers), func(index int) {
+				offers[index].Tokens = m.engine.Config.Seed.DeriveTokens(offers[index].Version, int(m.engine.Size))
 			})
 			done(offers, nil)
 		})
@@ -82,9 +85,11 @@ func (m *Manager) Send(ids []coin.ID, count int, reference uint64, done func([]O
 		o.End(err)
 		return
 	}
-	versions = m.engine.Ledger.ListVersions(ids)
+	versions := m.engine.Ledger.ListVersions(ids)
 	entries := make([]ledger.Entry, len(versions))
+	offers = make([]Offer, len(versions))
 	for index, version := range versions {
+		offers[index] = Offer{Version: version, Value: m.engine.GetValue(version.Coin)}
 		entries[index] = ledger.Entry{Kind: ledger.EntrySent, Version: version, Reference: reference}
 	}
 	m.engine.Commit(entries, func() { o.End(nil) })
@@ -98,13 +103,20 @@ func (m *Manager) Receive(offers []Offer, reference uint64, key string, timeout 
 ) engine.Cancel {
 	o := m.startTransferOperation(timeout, done)
 	o.key = key
+	return m.receiveOffers(o, offers, reference)
+}
+
+func (m *Manager) receiveOffers(o *outcomeOperation, offers []Offer, reference uint64) engine.Cancel {
 	entries := make([]ledger.Entry, len(offers))
 	for index, offer := range offers {
 		if err := m.CheckOffer(&offer); err != nil {
 			o.End(fmt.Errorf("receive coin %d: %w", offer.Coin, err))
 			break
 		}
-		entries[index] = ledger.Entry{Kind: ledger.EntryIntent, Version: offer.Version, Reference: reference, Tokens: offer.Tokens, MintSignature: offer.MintSignature}
+		entries[index] = ledger.Entry{
+			Kind: ledger.EntryIntent, Version: offer.Version, Reference: reference,
+			Tokens: offer.Tokens, MintSignature: offer.MintSignature, IsReserved: offer.IsReserved,
+		}
 	}
 	m.driveIntents(o, entries)
 	return o.Cancel

@@ -39,6 +39,12 @@ func (f *Finder) ListRuns(coins *store.Store, request wire.FreeIDsRequest) []uin
 		if !runs.extend(uint64(index)*store.BlockSize, false) || runs.end == idLimit || coins.IsBlockLoading(index) {
 			break
 		}
+		if next := coins.FindNextBlock(index); next > index {
+			if !runs.extend(uint64(next)*store.BlockSize, true) {
+				break
+			}
+			continue
+		}
 		unminted, active = coins.AppendUnminted(index, unminted[:0]), active[:0]
 		if len(unminted) == 0 {
 			f.markFull(index)

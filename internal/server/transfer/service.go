@@ -65,6 +65,7 @@ type Service struct {
 	environment
 	fleet           coin.FleetID
 	mintKey         atomic.Pointer[ed25519.PublicKey]
+	values          atomic.Pointer[coin.ValueTable]
 	certifier       certifier
 	resolver        resolver
 	certificateWait certificateWait
@@ -80,6 +81,16 @@ func New(config Config) *Service {
 	v.SetMintKey(config.MintKey)
 	v.Reset()
 	return v
+}
+
+// SetValueTable replaces the ranges in which coins with a value may be minted. It needs no lock.
+func (v *Service) SetValueTable(table coin.ValueTable) { v.values.Store(&table) }
+
+func (v *Service) getValueTable() coin.ValueTable {
+	if table := v.values.Load(); table != nil {
+		return *table
+	}
+	return nil
 }
 
 // SetMintKey replaces Config.MintKey. It needs no lock.

@@ -26,7 +26,12 @@ func (v *Service) EvaluateBallots(c *step.Call) {
 		if received.MintSignature == nil {
 			continue
 		}
-		message := coin.BuildMintMessage(v.fleet, version.Coin, ballot.Tag.GetRoot())
+		value, isFinal := v.getValueTable().FindValue(version.Coin)
+		//safeguard:false no-mint-outside-value-range
+		if !isFinal {
+			return
+		}
+		message := coin.BuildValuedMintMessage(v.fleet, version.Coin, ballot.Tag.GetRoot(), value)
 		if ballot.HasMintSignature = ed25519.Verify(*v.mintKey.Load(), message, received.MintSignature[:]); !ballot.HasMintSignature {
 			// One bad signature voids the rest, so that a frame cannot buy more than one failed verification.
 			return

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/operation"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 // application is the programs that use the wallets. It never loses its own state, and it follows docs/wallet.md:
@@ -17,6 +19,8 @@ type application struct {
 	orders  []*order
 	checker reportChecker
 	counts  OperationCounts
+	// values is nil if every coin is worth 1. No receive is then all or nothing.
+	values coin.ValueTable
 	// lastID is the latest operation or restore ID. They are unique among all wallets.
 	lastID uint64
 	// isSettling means that the faults have ended.
@@ -38,12 +42,18 @@ type order struct {
 	offers []client.Offer
 	// receives holds each distinct request with which the payee has presented the payment.
 	receives []receiveMode
+	// restoreIDs holds the payee's at the first use of each key of an all-or-nothing receive. A repayment has none.
+	restoreIDs map[string]client.RestoreID
+	// isReceiveUnknown means that the payee has answered that a gap may hide such a receive.
+	isReceiveUnknown bool
 }
 
 // receiveMode is how a payment is presented.
 type receiveMode struct {
 	key        string
 	isDeferred bool
+	// hasTerms makes the receive all or nothing.
+	hasTerms bool
 }
 
 func (app *application) addOrder(payer, payee *operationWallet, request operation.Request, hasKey bool) {
@@ -51,6 +61,7 @@ func (app *application) addOrder(payer, payee *operationWallet, request operatio
 		return
 	}
 	o := &order{name: fmt.Sprint("order-", len(app.orders)), payer: payer, payee: payee, request: request}
+	o.restoreIDs = map[string]client.RestoreID{}
 	if hasKey {
 		o.request.Key, o.request.RestoreID = o.name, payer.run.client.GetGap().RestoreID
 	} else {
@@ -82,6 +93,10 @@ func (app *application) submitOrder(o *order, a *operationWallet) {
 		}
 		if o.offers == nil {
 			o.id, o.offers = result.ID, deriveOffers(a, result)
+			app.checker.checkPaymentAmount(o)
+			if app.values != nil && len(o.offers) > 1 && app.world.drawPercent(40) {
+				app.cancelFirstCoin(o)
+			}
 			app.presentPayment(o, o.payee, app.drawReceiveMode(o))
 		}
 	})
@@ -92,7 +107,7 @@ func deriveOffers(a *operationWallet, result operation.Result) []client.Offer {
 	offers := result.Offers
 	for _, item := range result.Coins {
 		tokens := deriveOwnership(a.world.layout.Size, a.index, item.Version).tokens
-		offers = append(offers, client.Offer{Version: item.Version, Tokens: tokens})
+		offers = append(offers, client.Offer{Version: item.Version, Tokens: tokens, Value: item.Value})
 	}
 	return offers
 }
@@ -104,7 +119,11 @@ func (app *application) drawReceiveMode(o *order) receiveMode {
 	if o.id%2 == 0 {
 		modes = modes[:3]
 	}
-	return modes[app.world.random.IntN(len(modes))]
+	mode := modes[app.world.random.IntN(len(modes))]
+	if app.values != nil && o.restoreIDs != nil {
+		mode.hasTerms = mode.key != "b-"+o.name && (mode.key != "" || app.world.drawPercent(70))
+	}
+	return mode
 }
 
 // presentPayment receives the payment of o in a, which is its payee or that one's twin.
@@ -122,11 +141,22 @@ func (app *application) presentPayment(o *order, a *operationWallet, mode receiv
 	}
 	request := operation.Request{Kind: operation.KindReceive, Key: mode.key,
 		IsDeferred: mode.isDeferred, Offers: o.offers, Payment: payment}
+	if mode.hasTerms && !app.addTerms(&request, o, mode) {
+		return
+	}
 	a.runRequest(request, func(result operation.Result, err error) {
-		if app.checker.checkError(err) && !result.HasPendingCoins() {
-			app.checker.creditReceive(a, mode, result)
-			app.markReported(a, result.Unreported)
+		if mode.hasTerms && app.checker.checkRefusal(o, a, err) {
+			return
 		}
+		if !app.checker.checkError(err) || result.HasPendingCoins() {
+			return
+		}
+		app.checker.creditReceive(a, mode, result)
+		if mode.hasTerms {
+			app.checker.checkKeptAmount(a, request, result)
+			app.deliverRepayment(o, a, result)
+		}
+		app.markReported(a, result.Unreported)
 	})
 }
 
@@ -163,7 +193,9 @@ func (app *application) transferToSelf(a *operationWallet, request operation.Req
 
 func (app *application) resume(a *operationWallet, isDeferred bool) {
 	app.world.logf("%v (copy: %t) resumes, deferred: %t", a.index, a.isCopy, isDeferred)
-	start := func(m *operation.Machine, wake func()) *operation.Call { return m.StartResume(isDeferred, wake) }
+	start := func(m *operation.Machine, wake func()) *operation.Call {
+		return m.StartResume(isDeferred, time.Time{}, wake)
+	}
 	a.runCall(start, func(result operation.Result, err error) {
 		if app.checker.checkError(err) {
 			app.checker.creditResume(a, result)

@@ -20,6 +20,8 @@ type reportChecker struct {
 	deferredSends map[string]uint64
 	// creditors holds, for each spent version, who was told that it is new money.
 	creditors map[coin.Version]string
+	// repayments holds the coins of the change or refund that any copy of a wallet has stored for a spent version.
+	repayments map[coin.Version][]coin.Version
 	// callCount gives each report without a key a creditor of its own.
 	callCount int
 }
@@ -30,8 +32,13 @@ func (c *reportChecker) failf(format string, arguments ...any) {
 
 // observeRecords requires that the durable sends and mints of a are the only ones of their orders.
 func (c *reportChecker) observeRecords(a *operationWallet) {
-	for _, record := range a.listSynced() {
+	records := a.listSynced()
+	for _, record := range records {
 		if !record.IsSendOrMint() {
+			continue
+		}
+		if record.Repayment != nil {
+			c.observeRepayment(a, records, record)
 			continue
 		}
 		ids, name := c.operationIDs, record.Key
@@ -59,7 +66,7 @@ func (c *reportChecker) checkError(err error) bool {
 // which denies any effect is true.
 func (c *reportChecker) checkOrderAnswer(o *order, result operation.Result, err error) {
 	counts, storedID := &c.application.counts, c.operationIDs[o.request.Key]
-	isRefusal := errors.Is(err, client.ErrInsufficientCoins) ||
+	isRefusal := errors.Is(err, client.ErrInsufficientCoins) || errors.Is(err, client.ErrNoExactCoins) ||
 		errors.Is(err, client.ErrRestoredCoins) || errors.Is(err, client.ErrUndecided)
 	switch {
 	case errors.Is(err, operation.ErrOutcomeUnknown):
@@ -175,6 +182,8 @@ func (c *reportChecker) checkPaymentIsReported(o *order) {
 		case c.application.hasUnsafeReceive(offer.Version, o.payee):
 		// The servers keep only the newest record, so a wallet that forgot a coin that has moved on cannot tell.
 		case o.payee.hasForgotten && hasMoved:
+		// The rule for keys after a gap has left the order to the operator.
+		case o.isReceiveUnknown:
 		default:
 			c.failf("%v got %v of %s, but no request reported that", o.payee.index, offer.Version, o.name)
 		}
@@ -194,7 +203,8 @@ func (app *application) hasUnsafeReceive(spent coin.Version, payee *operationWal
 // checkHistory requires that the balance changes of a, whose log is synced, add up, and that no transfer is left open.
 // A mint that has lost its coin stays open, because the fleet has no second unminted one.
 func (c *reportChecker) checkHistory(a *operationWallet) {
-	sum, balance := 0, a.run.client.GetBalance()
+	sum := 0
+	balance, _ := a.run.client.GetAmounts()
 	hasLostMint, hasMinted := false, false
 	for _, record := range a.records.listRecords() {
 		sum += record.BalanceChange
@@ -209,7 +219,7 @@ func (c *reportChecker) checkHistory(a *operationWallet) {
 	if hasLostMint && hasMinted {
 		c.failf("%v has minted the only unminted coin, and also calls it lost to another wallet", a.index)
 	}
-	if sum != balance.Owned+balance.Sent+balance.Rotating {
+	if int64(sum) != balance.SumHeld() {
 		c.failf("the history of %v adds up to %d, but the balance is %+v", a.index, sum, balance)
 	}
 }

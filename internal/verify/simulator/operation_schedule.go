@@ -23,6 +23,13 @@ const (
 	countWalletCrash
 	countRestore
 	countTwin
+	// Only RunRepayments reaches the counts from here on.
+	countOverpayment
+	countChange
+	countRefund
+	countRefusedChange
+	countForgottenReceive
+	countWithheldRepayment
 	countLimit
 )
 
@@ -34,6 +41,8 @@ var OperationCountNames = [countLimit]string{
 	"coin reported as saved", "received coin with its report", "repeated send or mint", "forgotten key refused",
 	"transfer of a copy reported under its key", "receive reported by a resume", "wait for a key",
 	"wallet crash", "wallet restored", "copy started",
+	"overpayment", "change", "refund", "receive refused for lack of change", "forgotten receive refused",
+	"repayment withheld",
 }
 
 // settleTimeout is how long the last repeats may take. The fleet is healthy by then.
@@ -42,7 +51,13 @@ const settleTimeout = 4 * operationTimeout
 // RunOperations runs the application of seed: wallets that pay, mint, receive, cancel, rotate and resume through
 // operation.Machine, while they crash, are restored and copied, and while the network and servers fail.
 // Every check of [Run] applies too. If log is not nil, it receives every request, answer and message.
-func RunOperations(seed uint64, log io.Writer) (result Result, counts OperationCounts) {
+func RunOperations(seed uint64, log io.Writer) (Result, OperationCounts) {
+	return runApplication(seed, log, nil, (*application).runRandomMoves)
+}
+
+// runApplication calls runMoves with two open wallets whose coins have values, and then settles.
+func runApplication(seed uint64, log io.Writer, values coin.ValueTable, runMoves func(*application, *generator),
+) (result Result, counts OperationCounts) {
 	g := &generator{random: rand.New(rand.NewPCG(seed, 3)), size: 5}
 	layout := Layout{Size: g.size, WalletCount: 2, HasKeyCoins: true}
 	image, err := getFleetImage(layout)
@@ -50,9 +65,9 @@ func RunOperations(seed uint64, log io.Writer) (result Result, counts OperationC
 		return Result{Err: err}, counts
 	}
 	w := newWorld(layout, seed, log)
-	app := &application{world: w}
+	app := &application{world: w, values: values}
 	app.checker = reportChecker{
-		application: app, creditors: map[coin.Version]string{},
+		application: app, creditors: map[coin.Version]string{}, repayments: map[coin.Version][]coin.Version{},
 		operationIDs: map[string]uint64{}, deferredSends: map[string]uint64{},
 	}
 	defer func() {
@@ -64,23 +79,30 @@ func RunOperations(seed uint64, log io.Writer) (result Result, counts OperationC
 	w.ignoresExpectations = true
 	w.startFrom(image)
 	for _, base := range w.wallets {
+		app.assignValues(base)
 		app.wallets = append(app.wallets, newOperationWallet(app, base))
 		app.wallets[base.index].open()
 	}
+	runMoves(app, g)
+	app.settle()
+	return result, counts
+}
+
+func (app *application) runRandomMoves(g *generator) {
 	forgets := g.random.IntN(3) > 0
 	for range 10 + g.random.IntN(50) {
 		app.runRandomMove(g, forgets)
-		w.runFor(g.drawDuration(choose(g, 0, time.Millisecond, 5*time.Millisecond,
+		app.world.runFor(g.drawDuration(choose(g, 0, time.Millisecond, 5*time.Millisecond,
 			20*time.Millisecond, 100*time.Millisecond)))
 	}
-	app.settle()
-	return result, counts
 }
 
 // runRandomMove makes one request or fault. Only with forgets does it restore or copy a wallet.
 func (app *application) runRandomMove(g *generator, forgets bool) {
 	a := choose(g, app.wallets...)
 	switch draw := g.random.IntN(100); {
+	case app.values != nil && (draw < 15 || draw >= 17 && draw < 27):
+		app.runRepaymentMove(g, a)
 	case draw < 15:
 		request := operation.Request{Kind: operation.KindSend, Count: choose(g, 1, 1, 2)}
 		app.addOrder(a, choose(g, a, app.wallets[1-a.index], app.wallets[1-a.index]), request, g.random.IntN(4) > 0)
@@ -170,6 +192,9 @@ func (app *application) runRandomRestore(g *generator, a *operationWallet) {
 // a or its twin returns to the image and gets the payment in several ways at once. Other moves rarely line up so.
 func (app *application) forgetReceive(g *generator, a *operationWallet) {
 	orderCount, request := len(app.orders), operation.Request{Kind: operation.KindSend, Count: 1}
+	if app.values != nil {
+		request.Count, request.MaxAmount = choose(g, 1, 3, 4, 6), 9
+	}
 	app.addOrder(app.wallets[1-a.index], a, request, true)
 	app.world.runFor(g.drawDuration(8 * time.Millisecond))
 	image := a.takeImage()
@@ -199,7 +224,10 @@ func (app *application) settle() {
 	}
 	w.converge()
 	// The first round may return a payment, and each of the next four repeats one way to present it.
-	const resumeRound = 5
+	resumeRound := 5
+	if app.values != nil {
+		resumeRound += 2 // Each way without a key may also be all or nothing.
+	}
 	for round := 0; round <= resumeRound && w.err == nil; round++ {
 		for _, a := range app.wallets {
 			if round == resumeRound {
@@ -228,6 +256,7 @@ func (app *application) settle() {
 		app.checker.observeRecords(a)
 		app.checker.checkHistory(a)
 	}
+	app.checker.checkValues()
 }
 
 // countRunningCalls returns the number of calls without an answer in the wallets that are running.

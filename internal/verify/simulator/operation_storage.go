@@ -84,7 +84,7 @@ func (r *operationRun) Commit(changes []operation.Change, done func(error)) {
 	for _, write := range batch.Writes {
 		if write.Previous == nil {
 			a.application.lastID++
-			write.Record.ID = a.application.lastID
+			write.AssignID(a.application.lastID)
 		}
 		written = append(written, copyRecord(write.Record))
 	}
@@ -122,7 +122,7 @@ func (r *operationRun) ListUnkeyedOperations(kind operation.Kind, digest []byte)
 
 // ListOpenOperations implements operation.Storage.
 func (r *operationRun) ListOpenOperations() ([]*operation.Record, error) {
-	return r.selectSynced(func(record *operation.Record) bool { return record.StatusCounts[operation.StatusOpen] > 0 })
+	return r.selectSynced((*operation.Record).IsOpen)
 }
 
 // ListUnreportedOperations implements operation.Storage.

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"flag"
+	"io"
 	"os"
 	"runtime"
 	"sync"
@@ -15,8 +16,15 @@ var (
 )
 
 func TestEachOrderTakesEffectOnceAndIsReportedOnce(t *testing.T) {
+	runOperationSeeds(t, RunOperations, *operationSeedCount, countOverpayment)
+}
+
+// runOperationSeeds requires that seedCount seeds of run pass, and reach each count below the index countEnd.
+func runOperationSeeds(t *testing.T, run func(uint64, io.Writer) (Result, OperationCounts), seedCount uint64,
+	countEnd int,
+) {
 	if *logsOperations {
-		RunOperations(*firstSeed, os.Stdout)
+		run(*firstSeed, os.Stdout)
 	}
 	var mutex sync.Mutex
 	var total OperationCounts
@@ -24,8 +32,8 @@ func TestEachOrderTakesEffectOnceAndIsReportedOnce(t *testing.T) {
 	workerCount, failureCount := uint64(runtime.GOMAXPROCS(0)), 0
 	for worker := range workerCount {
 		workers.Go(func() {
-			for offset, isDone := worker, false; offset < *operationSeedCount && !isDone; offset += workerCount {
-				result, counts := RunOperations(*firstSeed+offset, nil)
+			for offset, isDone := worker, false; offset < seedCount && !isDone; offset += workerCount {
+				result, counts := run(*firstSeed+offset, nil)
 				mutex.Lock()
 				if result.Err != nil {
 					failureCount++
@@ -40,7 +48,7 @@ func TestEachOrderTakesEffectOnceAndIsReportedOnce(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	for index, count := range total {
+	for index, count := range total[:countEnd] {
 		t.Logf("%8d %s", count, OperationCountNames[index])
 		if count == 0 && !t.Failed() && !*logsOperations {
 			t.Errorf("no seed reached %q", OperationCountNames[index])

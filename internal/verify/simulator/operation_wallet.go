@@ -39,7 +39,8 @@ type walletImage struct {
 func newOperationWallet(app *application, base *wallet) *operationWallet {
 	base.crash()
 	first := &operation.Record{Kind: operation.KindRestore}
-	first.BalanceChange = base.openClient(base.batches).GetBalance().Owned
+	amounts, _ := base.openClient(base.batches).GetAmounts()
+	first.BalanceChange = int(amounts.Owned)
 	app.lastID++
 	first.ID = app.lastID
 	a := &operationWallet{wallet: base, application: app, records: make(recordLog, len(base.batches))}

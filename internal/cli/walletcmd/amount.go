@@ -1,0 +1,42 @@
+package walletcmd
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/cli"
+	"example.com/lodestone/wallet"
+)
+
+// amountHelp ends the description of each command that takes an amount.
+const amountHelp = `
+
+An amount is a number such as 12.50 in the fleet's unit. A whole number without the unit's
+name counts the smallest unit, or coins in a fleet without a unit: 1250 is 12.50.`
+
+// parseAmount returns the amount in text, the argument or flag name, in the unit of the fleet of w.
+func parseAmount(command *cobra.Command, w *wallet.Wallet, name, text string) (int, error) {
+	unit := w.Fleet().GetUnit()
+	if unit == (fleet.Unit{}) && strings.Contains(text, ".") {
+		unit = w.UpdateFleet(command.Context()).GetUnit() // A succession may have given the fleet a unit.
+	}
+	amount, err := unit.ParseAmount(text)
+	if err != nil {
+		return 0, buildUsageError("%s: %w", name, err)
+	}
+	isWholeNumber := strings.Trim(text, " 0123456789") == ""
+	if isWholeNumber && unit.Decimals > 0 && !cli.IsJSON(command) {
+		command.PrintErrf("%s is %s, because a whole number counts the smallest unit.\n", name, unit.FormatAmount(amount))
+	}
+	return amount, nil
+}
+
+// getAmountFlag returns the amount of the flag name, or 0 if it is not set.
+func getAmountFlag(command *cobra.Command, w *wallet.Wallet, name string) (int, error) {
+	if !command.Flags().Changed(name) {
+		return 0, nil
+	}
+	return parseAmount(command, w, "--"+name, getString(command, name))
+}
