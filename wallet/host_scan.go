@@ -153,7 +153,7 @@ func (h *Host) matchLabels(ctx context.Context, searches []*searchingWallet) err
 			})
 		}
 		if _ = tasks.Wait(); ctx.Err() == nil { // No task returns an error.
-			coveredCount += labelTableSize
+			coveredCount = max(coveredCount+labelTableSize, table.NextID)
 			slog.Info("searching for the coins of restored wallets", "wallets", len(keys), "covered_ids", min(coveredCount, table.Limit), "all_ids", table.Limit)
 		}
 	}
@@ -171,7 +171,7 @@ func (h *Host) downloadTables(ctx context.Context, tables chan<- *client.LabelTa
 			gapErr, err = err, nil
 		}
 		if err == nil {
-			start, limit = start+labelTableSize, max(limit, table.Limit)
+			start, limit = max(start+labelTableSize, table.NextID), max(limit, table.Limit)
 			tables <- table
 			continue
 		}

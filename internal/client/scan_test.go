@@ -66,3 +66,30 @@ func TestOneServersShortRepliesDoNotStallAScan(t *testing.T) {
 		}
 	}
 }
+
+func TestScanSkipsOnlyTheIDsThatEveryServerShowsAsEmpty(t *testing.T) {
+	const usedID, limit = 1 << 31, 1<<31 + 1
+	for _, includesUnlabeled := range []bool{false, true} {
+		f := startFakeFleet(t, 1)
+		starts, hasReadCoin, isComplete := map[coin.ID]bool{}, false, false
+		f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+			if request.Op != wire.OpScan {
+				return true
+			}
+			end := uint64(request.Scan.Start) + uint64(request.Scan.Count)
+			reply.Scan = &wire.ScanReply{Count: request.Scan.Count, Limit: limit, EmptyCount: uint32(usedID - min(end, usedID))}
+			starts[request.Scan.Start], hasReadCoin = true, hasReadCoin || request.Scan.Start <= usedID && end > usedID
+			f.queueDelay = time.Millisecond
+			if server == fakeTarget { // It answers first, and lacks the coin.
+				reply.Scan.EmptyCount, f.queueDelay = uint32(limit-min(end, limit)), 0
+			}
+			return true
+		}
+		f.client.Scan(includesUnlabeled, time.Minute, nil, func(_ []coin.Version, err error) { isComplete = err == nil })
+		f.runFor(10 * fakeRoundTrip)
+		if !isComplete || !hasReadCoin || len(starts) > 10 {
+			t.Errorf("isComplete is %t and hasReadCoin %t after %d pages, expected both after at most 10",
+				isComplete, hasReadCoin, len(starts))
+		}
+	}
+}

@@ -37,6 +37,8 @@ type ScanReply struct {
 	Count uint32
 	// Limit is above the ID of every coin that the server stores.
 	Limit uint64
+	// EmptyCount is a number of IDs, right after the covered ones, for which the server stores nothing.
+	EmptyCount uint32
 	// HasFence means that a covered coin is fenced, so the server may lack a saved transfer of it.
 	HasFence bool
 	// Records and Votes are each strictly ascending by coin ID. A vote has the version that it proposes.
@@ -85,6 +87,7 @@ func (r *ScanReply) code(c *codec) {
 	c.codeFlags(&r.HasFence)
 	c.codeScanEntries(&r.Records)
 	c.codeScanEntries(&r.Votes)
+	codeVarint(c, &r.EmptyCount)
 }
 
 func (c *codec) codeScanEntries(entries *[]ScanEntry) {

@@ -39,7 +39,9 @@ type LabeledVersion struct {
 // LabelTable holds the label of every record and vote in a range of coin IDs, so that one download serves any number of seeds.
 type LabelTable struct {
 	// Limit is above the ID of every coin of the fleet.
-	Limit    uint64
+	Limit uint64
+	// NextID, if it is above the table's range, ends the IDs after that range that have no coin.
+	NextID   uint64
 	segments map[coin.ID]*labelSegment
 	// isAlternative indexes the alternatives of all segments.
 	isAlternative map[LabeledVersion]bool

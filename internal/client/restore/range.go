@@ -40,11 +40,21 @@ func (r *scanRange) addCandidate(version coin.Version) {
 	}
 }
 
-// endPage continues the scan after page, with the servers that it selects.
+// endPage continues the scan after page, with the servers that it selects. It skips the IDs that a covered page shows
+// as empty: value ranges lie far apart, so most IDs below the limit are such.
 func (r *scanRange) endPage(page *scanPage) {
 	r.scan.servers = page.selectNextServers()
+	next := r.next + uint64(page.count)
+	if page.isCovered(r.scan.caller.Engine.Size) {
+		next += uint64(page.emptyCount)
+	}
+	r.scan.nextStart = max(r.scan.nextStart, next)
+	if labels := r.scan.labels; labels != nil && !r.scan.IsEnded {
+		labels.NextID = max(labels.NextID, next)
+	}
 	r.scan.advance()
-	if r.next += uint64(page.count); r.next < r.end && len(r.candidates) < maxScanCandidates {
+	r.next = min(next, r.end)
+	if r.next < r.end && len(r.candidates) < maxScanCandidates {
 		r.readPage()
 	} else {
 		r.verifyCandidates(0, r.markCovered)

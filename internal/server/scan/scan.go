@@ -80,6 +80,10 @@ func (v *Service) Evaluate(c *step.Call) {
 	unreadCount := s.scanRange(start, end)
 	cost := scanSelectionCost*s.selectedCount + scanEntryCost*(len(s.reply.Records)+len(s.reply.Votes))
 	v.budget.charge(v.getNow(), cost-unreadCount)
+	if next := start + uint64(s.reply.Count); next < limit {
+		written := uint64(v.store.FindNextBlock(int(next/store.BlockSize))) * store.BlockSize
+		s.reply.EmptyCount = uint32(min(max(written, next), limit) - next)
+	}
 	c.Reply.Scan = s.reply
 }
 
