@@ -100,6 +100,34 @@ class ApiTest(unittest.TestCase):
             self.assertNotIn(daemon.token, log)
             self.assertNotIn(sent["payment"][-40:], log)
 
+    def test_overpayment_gets_change_and_a_part_gets_a_refund(self) -> None:
+        fleet = self.create_directory()
+        run_lodestone("fleet", "init", "--dir", fleet, "--unit", "USD", "--decimals", "2", "--denominations", "0.50")
+        self.addCleanup(run_lodestone, "fleet", "down", "--dir", fleet)
+        run_lodestone("fleet", "up", "--dir", fleet)
+        payer, payee = self.start_daemon(210, fleet=fleet), self.start_daemon(10, fleet=fleet)
+        refusal = self.require_error(payer.post("/v1/send", {"amount": 45}), 409, "no_exact_coins")
+        sent = self.require_success(
+            payer.post("/v1/send", {"amount": 45, "max_amount": refusal["lowest_amount"], "qr": True}))
+        self.assertEqual((sent["amount"], sent["change_due"], sent["unit"]), (50, 5, {"name": "USD", "decimals": 2}))
+        self.assertEqual(base64.b64decode(sent["qr_png"])[1:4], b"PNG")
+        again = self.require_success(payer.get(f"/v1/payments/{sent['id']}?qr=true"))
+        self.assertEqual(again["qr_png"], sent["qr_png"])
+        payment = {"payment": sent["payment"]}
+        self.require_error(payee.post("/v1/receive?amount=30", payment), 409, "no_change", "0.20 USD")
+        result = self.require_success(payee.post("/v1/receive?amount=45", payment))
+        self.assertEqual((result["saved"], result["kept"], result["change"]["amount"]), (50, 45, 5))
+        self.require_success(payer.post("/v1/receive?required_count=5", {"payment": result["change"]["payment"]}))
+        self.assertEqual(self.require_success(payee.get(f"/v1/history/{result['id']}"))["purpose"], "change")
+
+        self.require_error(payer.post("/v1/send", {"amount": 6, "qr": True}), 413, "too_large")
+        sent = self.require_success(payer.post("/v1/send", {"amount": 101}))
+        smallest = self.require_success(payer.get(f"/v1/history/{sent['id']}"))["coins"][0]
+        self.require_success(payer.post("/v1/cancel", {"coins": [smallest]}))
+        response = payee.post("/v1/receive?all_or_nothing=true", {"payment": sent["payment"]})
+        self.assertEqual(self.require_error(response, 409, "spent")["result"]["refund"]["amount"], 100)
+        self.assertEqual(self.get_balance(payee)["owned"], 55)
+
     def test_cancel_voids_a_payment(self):
         payer, payee = self.start_daemon(4), self.start_daemon()
         payment = self.send_coins(payer, 3)
@@ -202,7 +230,7 @@ class ApiTest(unittest.TestCase):
         daemon = self.start_daemon(2)
         for body, message in [
             ({}, "count is 0"), ({"count": -1}, "count is -1"), ({"count": "1"}, '"count"'), ({"count": 1.5}, '"count"'),
-            ({"amount": 1}, '"amount"'), ({"count": 1, "coins": [1]}, "both"), ({"coins": []}, "empty"), ({"coins": [None]}, "null"),
+            ({"price": 1}, '"price"'), ({"count": 1, "coins": [1]}, "both"), ({"coins": []}, "empty"), ({"coins": [None]}, "null"),
             ({"coins": [1 << 32]}, '"coins"'), ([1], "expected an object"), (b'{"count": 1', "JSON"), (b'{"count": 1} {}', "after top-level value"),
         ]:
             self.require_error(daemon.post("/v1/send", body), 400, "invalid_request", message)
