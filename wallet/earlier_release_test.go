@@ -72,9 +72,8 @@ func requirePendingRepeat(t *testing.T, w *wallet.Wallet, text []byte, key strin
 
 func TestWalletAndBackupOfEarlierReleasesOpenWhole(t *testing.T) {
 	for _, fixture := range releaseFixtures {
-		var history wallet.HistoryPage
+		history := parseEarlierHistory(fixture.readFile("history.json"))
 		var balance wallet.Balance
-		requireError(t, json.Unmarshal(fixture.readFile("history.json"), &history), nil)
 		requireError(t, json.Unmarshal(fixture.readFile("balance.json"), &balance), nil)
 		for _, directory := range fixture.copyDirectory(t, "shop") {
 			w := &testWallet{must(wallet.Open(t.Context(), directory, wallet.Options{})), directory}

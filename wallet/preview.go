@@ -18,7 +18,11 @@ func (p *Payment) CheckAmount(requiredCount int) error {
 	if requiredCount < 0 {
 		return fmt.Errorf("%w: the required count is %d, expected at least 1", ErrInvalidRequest, requiredCount)
 	} else if requiredCount != 0 && requiredCount != p.Amount() {
-		return fmt.Errorf("%w: the payment's amount is %d, expected %d; no coin was taken", ErrWrongAmount,
+		name := "coin count"
+		if len(p.values) > 0 {
+			name = "value in smallest units"
+		}
+		return fmt.Errorf("%w: the payment's %s is %d, expected %d; no coin was taken", ErrWrongAmount, name,
 			p.Amount(), requiredCount)
 	}
 	return nil

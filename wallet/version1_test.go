@@ -17,9 +17,8 @@ import (
 func TestVersion1DirectoryAndBackupOpenWhole(t *testing.T) {
 	const passphrase = "correct horse"
 	readFixture := func(name string) []byte { return must(os.ReadFile("testdata/version1/" + name)) }
-	var history wallet.HistoryPage
+	history := parseEarlierHistory(readFixture("history.json"))
 	var coins wallet.CoinPage
-	requireError(t, json.Unmarshal(readFixture("history.json"), &history), nil)
 	requireError(t, json.Unmarshal(readFixture("coins.json"), &coins), nil)
 	copied, restored := createDirectory(), createDirectory()
 	requireError(t, os.CopyFS(copied, os.DirFS("testdata/version1/shop")), nil)

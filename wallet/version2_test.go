@@ -27,10 +27,19 @@ func copyVersion2Fixture(t *testing.T, name string) []string {
 	return []string{useUnusedAddresses(t, copied), useUnusedAddresses(t, restored)}
 }
 
+// parseEarlierHistory returns the history that an earlier release printed. Each of its coins is worth 1.
+func parseEarlierHistory(text []byte) (history wallet.HistoryPage) {
+	must(0, json.Unmarshal(text, &history))
+	for index := range history.Operations {
+		operation := &history.Operations[index]
+		operation.Amount, operation.DistinctCoins = operation.CoinCount, operation.CoinCount
+	}
+	return history
+}
+
 func TestVersion2WalletAndBackupOpenWhole(t *testing.T) {
-	var history wallet.HistoryPage
+	history := parseEarlierHistory(readVersion2Fixture("history.json"))
 	var balance wallet.Balance
-	requireError(t, json.Unmarshal(readVersion2Fixture("history.json"), &history), nil)
 	requireError(t, json.Unmarshal(readVersion2Fixture("balance.json"), &balance), nil)
 	for _, directory := range copyVersion2Fixture(t, "shop") {
 		w := must(wallet.Open(t.Context(), directory, wallet.Options{}))
