@@ -73,6 +73,13 @@ func sendAmount(t *testing.T, w *testWallet, amount, maxAmount int) *wallet.Paym
 	return must(w.Send(t.Context(), wallet.SendRequest{Amount: amount, MaxAmount: maxAmount})).Payment
 }
 
+// getAmounts returns the balance of w without Suspect, which depends on the slowest servers.
+func getAmounts(w *testWallet) wallet.Balance {
+	balance := w.Balance()
+	balance.Suspect = 0
+	return balance
+}
+
 func TestAmounts(t *testing.T) {
 	f := startValuedFleet(t)
 	t.Run("payment of 12.50", f.testPayment)
@@ -90,7 +97,7 @@ func (f *valuedFleet) testPayment(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description), f.createWallet(t, f.Description)
 	f.mintAmount(t, payer.Wallet, 100_000, 0)
 	payer.reopen(t)
-	requireEqual(t, "balance", payer.Balance(), wallet.Balance{Owned: 100_000, Unit: dollar})
+	requireEqual(t, "balance", getAmounts(payer), wallet.Balance{Owned: 100_000, Unit: dollar})
 	mint := must(payer.History(wallet.HistoryQuery{})).Operations[0]
 	requireEqual(t, "mint is a summary", mint.DistinctCoins > len(mint.Coins), true)
 	requireEqual(t, "amounts of the mint", [3]int{mint.Amount, mint.CoinCount, mint.Saved}, [3]int{1e5, 1e5, 1e5})
@@ -145,7 +152,7 @@ func (f *valuedFleet) testOutdatedWallets(t *testing.T) {
 	directory := t.TempDir()
 	must(wallet.Restore(t.Context(), directory, backup, wallet.RestoreOptions{}))
 	restored := openTestWallet(t, directory)
-	requireEqual(t, "restored balance", restored.Balance(), wallet.Balance{Owned: 500, Restored: 500, Unit: dollar})
+	requireEqual(t, "restored balance", getAmounts(restored), wallet.Balance{Owned: 500, Restored: 500, Unit: dollar})
 	requireHistoryAddsUp(t, restored.Wallet, 500)
 }
 
@@ -182,7 +189,7 @@ func (f *valuedFleet) testChange(t *testing.T) {
 
 	change := must(payer.Receive(t.Context(), wallet.ReceiveRequest{Payment: repeat.Change.Payment}))
 	requireEqual(t, "received change", change.Saved, 750)
-	requireEqual(t, "balance", payee.Balance(), wallet.Balance{Owned: 2000, Sent: 750, Unit: dollar})
+	requireEqual(t, "balance", getAmounts(payee), wallet.Balance{Owned: 2000, Sent: 750, Unit: dollar})
 }
 
 func (f *valuedFleet) testRefund(t *testing.T) {
@@ -193,7 +200,7 @@ func (f *valuedFleet) testRefund(t *testing.T) {
 	result := must(payee.Receive(t.Context(), request))
 	requireError(t, result.Err(), wallet.ErrSpent)
 	requireEqual(t, "amounts", [3]int{result.Taken, result.Kept, result.Refund.Amount}, [3]int{50, 0, 1200})
-	requireEqual(t, "balance", payee.Balance(), wallet.Balance{Sent: 1200, Unit: dollar})
+	requireEqual(t, "balance", getAmounts(payee), wallet.Balance{Sent: 1200, Unit: dollar})
 	must(payer.Receive(t.Context(), wallet.ReceiveRequest{Payment: result.Refund.Payment}))
 	requireHistoryAddsUp(t, payer.Wallet, 1250)
 }
@@ -215,7 +222,7 @@ func (f *valuedFleet) testKeyAfterGap(t *testing.T) {
 	result := must(restored.Receive(t.Context(), request))
 	requireError(t, result.Err(), wallet.ErrOutcomeUnknown)
 	requireEqual(t, "is withheld", result.IsWithheld && must(restored.Operation(result.ID)).IsWithheld, true)
-	requireEqual(t, "balance", restored.Balance(), wallet.Balance{Owned: 25, Unit: dollar})
+	requireEqual(t, "balance", getAmounts(restored), wallet.Balance{Owned: 25, Unit: dollar})
 }
 
 func (f *valuedFleet) testHost(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -45,8 +46,21 @@ func TestPaymentMatchesGoldenVector(t *testing.T) {
 	if payment.FleetID() != (fleet.ID{1}) || len(offers) != 1 || offers[0].Version != offer.Version || !slices.Equal(offers[0].Tokens, offer.Tokens) {
 		t.Errorf("fleet %x with offers %v, expected fleet 01 with coin 258", payment.FleetID(), offers)
 	}
-	if printed := fmt.Sprintf("%v %x %+v", payment, *payment, SendResult{Payment: payment}); printed != "[payment] [payment] {ID:0 Payment:[payment] IsRepeat:false State:0}" {
+	printed := fmt.Sprintf("%v %x %v %v", payment, *payment, SendResult{Payment: payment}, Repayment{Payment: payment})
+	if printed != "[payment] [payment] {0 [payment] false 0 0 { 0}} {0 0 [payment]}" {
 		t.Errorf("payment prints as %q", printed)
+	}
+}
+
+func TestPaymentWithValuesMatchesGoldenVector(t *testing.T) {
+	golden, offers := readGoldenFile(t, "payment-version2.txt"), []client.Offer{buildOffer(1, 3), buildOffer(1<<31, 1)}
+	offers[1].Value = 500
+	if text := buildPayment(fleet.ID{1}, offers).Encode(); !bytes.Equal(text, golden) {
+		t.Errorf("text is %s, expected %s", text, golden)
+	}
+	payment, err := ParsePayment(golden)
+	if err != nil || !reflect.DeepEqual(payment.buildOffers(), offers) || payment.Amount() != 501 {
+		t.Errorf("error is %v, expected the offers again, with the amount 501", err)
 	}
 }
 

@@ -79,6 +79,10 @@ func (s *repaymentSchedule) runOrder() {
 		if attempt < 4 {
 			f = s.drawFault()
 		}
+		// A timeout can interrupt only the first attempt, so each order shortens it until one has.
+		if attempt == 0 && s.interruptionCounts[faultTimeout] == 0 {
+			f = fault{faultTimeout, time.Microsecond + f.delay>>s.keyCount}
+		}
 		result, err := s.makeAttempt(r, f)
 		if errors.Is(err, errNoAnswer) {
 			continue
