@@ -14,10 +14,11 @@ import (
 )
 
 var (
-	firstSeed     = flag.Int64("first-seed", 1, "seed of the first generated workload")
-	maxClassDelay = flag.Duration("class-delay", 0, "longest extra delay of one class of a peer link")
-	minHostCount  = flag.Int("hosts", 0, "least number of hosts in each generated workload")
-	seedCount     = flag.Int64("seed-count", 8, "number of generated workloads")
+	firstSeed        = flag.Int64("first-seed", 1, "seed of the first generated workload")
+	maxClassDelay    = flag.Duration("class-delay", 0, "longest extra delay of one class of a peer link")
+	minHostCount     = flag.Int("hosts", 0, "least number of hosts in each generated workload")
+	populationFactor = flag.Int("population", 1, "factor of the wallets and payments, which finds rarer waits")
+	seedCount        = flag.Int64("seed-count", 8, "number of generated workloads")
 )
 
 const (
@@ -105,9 +106,9 @@ func (m *machine) endFault() {
 // runPayments pays a random coin to a random wallet at each paymentInterval.
 func (w *world) runPayments() {
 	id := coin.ID(w.random.IntN(w.tradedCoinCount))
-	w.coins[id].owner.pay(id, w.wallets[w.random.IntN(walletCount)])
+	w.coins[id].owner.pay(id, w.wallets[w.random.IntN(*populationFactor*walletCount)])
 	if w.now < warmUpTime+w.workload.Duration.Duration() {
-		w.startTimer(paymentInterval, w.runPayments)
+		w.startTimer(paymentInterval/time.Duration(*populationFactor), w.runPayments)
 	}
 }
 
@@ -147,7 +148,8 @@ func checkSettleTime(t *testing.T, load *workload.Workload) *world {
 }
 
 func checkSettleTimeWithin(t *testing.T, load *workload.Workload, target time.Duration) *world {
-	w := newWorld(t, load, scale{walletCount, min(load.Coins/load.Wallets, maxCoinsPerWallet)}, nil)
+	size := scale{*populationFactor * walletCount, min(load.Coins/load.Wallets, maxCoinsPerWallet)}
+	w := newWorld(t, load, size, nil)
 	w.runUntil(warmUpTime)
 	for index := range load.Faults {
 		w.scheduleFault(index)
