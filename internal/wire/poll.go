@@ -105,6 +105,8 @@ type Notice struct {
 	Held    quorum.Set
 	// IsPartnerRelayLost means that the server has no link to a ready Poll.PartnerRelay.
 	IsPartnerRelayLost bool
+	// IsClaimed means that the wallet's backup has taken over the repair of this pushed notice, and still serves.
+	IsClaimed bool
 	// Referral, if not nil, replaces the subscription. The answer then has only Serving, Sequence and Recoveries.
 	Referral *Referral
 }
@@ -190,7 +192,7 @@ func (p *Poll) code(c *codec) {
 func (n *Notice) code(c *codec) {
 	codeVarint(c, &n.Serving)
 	hasReferral := n.Referral != nil
-	c.codeFlags(&n.IsSubscribed, &n.NeedsPoll, &n.IsPushed, &n.IsPartnerRelayLost, &hasReferral)
+	c.codeFlags(&n.IsSubscribed, &n.NeedsPoll, &n.IsPushed, &n.IsPartnerRelayLost, &n.IsClaimed, &hasReferral)
 	codeVarint(c, &n.Sequence)
 	codeLength(c, &n.Recoveries, coin.MaxServers)
 	for index := range n.Recoveries {

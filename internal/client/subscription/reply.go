@@ -53,7 +53,8 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		}
 	}
 	s.noteServing(sub, k.Server, notice)
-	if !isAnswer {
+	// The answer to the first poll also has the recoveries of long ago.
+	if !isAnswer || s.sequence > 1 {
 		s.noteHealingServers(notice.Recoveries)
 	}
 	isComplete := s.scheduler.ApplyRecoveries(k.Server, k.IsForRelay(), reply)
@@ -72,6 +73,11 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		return
 	}
 	for _, repair := range notice.Repairs {
+		// A poll to check on the backup's repair would only load the lagging primary.
+		if notice.IsClaimed && !s.getAwaited().Has(repair.Target) {
+			s.rpc.DeclineNotice(repair.ID, k.Server)
+			continue
+		}
 		s.reportedPending = s.reportedPending.Without(repair.Target)
 		if s.getAwaited().Has(repair.Target) || s.getAwaited() == 0 {
 			s.noticeTimeoutCount = 0

@@ -28,6 +28,10 @@ func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 			candidates = s.rpc.Engine.Size.All() &^ sub.serving
 		}
 	}
+	healing := s.getAwaited() | s.scheduler.GetBusyTargets()
+	if sub.isHealing {
+		healing = healing.With(sub.server)
+	}
 	sub.isHealing, sub.serving, sub.cookie = false, 0, 0
 	if candidates.Len() < len(s.subscriptions) {
 		candidates = s.rpc.Engine.Size.All()
@@ -39,8 +43,8 @@ func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 		sub.server = s.rpc.ChooseServers(candidates, 1).First()
 		return true
 	}
-	//safeguard:replace load-wallet-subscribes-to-no-target candidates&^s.getAwaited(), candidates) => candidates)
-	candidates = cmp.Or(candidates&^s.getAwaited(), candidates)
+	//safeguard:replace load-wallet-subscribes-to-no-target candidates&^healing, candidates) => candidates)
+	candidates = cmp.Or(candidates&^healing, candidates)
 	for sub.server = s.rpc.ChooseServers(candidates, 1).First(); candidates.Len() > 1 && !hasKey(sub.server); {
 		candidates = candidates.Without(sub.server)
 		sub.server = s.rpc.ChooseServers(candidates, 1).First()

@@ -24,6 +24,7 @@ const (
 type Allowance struct {
 	installedCount atomic.Int64
 	regulator      regulator
+	updatedAt      time.Duration
 }
 
 // NewAllowance returns the initial Allowance.
@@ -42,8 +43,14 @@ func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.
 		heldCount += float64(links[relay].Repair.HeldCoins)
 	}
 	isLimiting := heldCount > total
+	cycles := 2 * float64(a.installedCount.Load()) / total
+	if load.OwnRatio > 1 {
+		// A small allowance is used many times before the queueing shows its effect.
+		cycles = min(cycles, float64(now-a.updatedAt)/float64(load.GetCycle()+queueBuildTime))
+	}
+	a.updatedAt = now
 	if total < limit || load.OwnRatio > 1 || !isLimiting {
-		a.regulator.update(load.OwnRatio, 2*float64(a.installedCount.Load())/total, isLimiting, now)
+		a.regulator.update(load.OwnRatio, cycles, isLimiting, now)
 	}
 	a.installedCount.Store(0)
 	for relay := range relays.Members() {

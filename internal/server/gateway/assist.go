@@ -18,6 +18,8 @@ const (
 	maxLag = 300 * time.Millisecond
 	// A relay is idle once its queues have taken under idleDelay for that long.
 	idleDelay = 100 * time.Millisecond
+	// claimTime is how long a primary leaves a claimed repair to the backup alone.
+	claimTime = 2 * time.Second
 	// drainTimeConstant is the time over which a relay's rate of standing repairs is averaged.
 	drainTimeConstant = 250 * time.Millisecond
 )
@@ -120,16 +122,35 @@ func (g *Gateway) extendClaim(s *subscription, targets quorum.Set) {
 	}
 }
 
-// postponeClaimed moves the next standing repair on target, which is that of s, behind all others if the wallet's
-// backup has claimed it, and reports whether it did. A plain notice follows, in case the backup cannot reach s.
-func (g *Gateway) postponeClaimed(s *subscription, target coin.ServerIndex) bool {
-	queue := &g.targets[target].queue.standing
-	next := queue.findNextPriority()
+// postponedEntry is a standing repair that a backup has claimed.
+type postponedEntry struct {
+	standingEntry
+	postponedAt time.Duration
+}
+
+// postponeClaimed takes the next standing repair on target, which is that of s, from the queue if the wallet's backup
+// has claimed it, and reports whether it did.
+func (g *Gateway) postponeClaimed(s *subscription, target coin.ServerIndex, now time.Duration) bool {
+	t := &g.targets[target]
+	next := t.queue.standing.findNextPriority()
 	if next < priorityNormal || next >= priorityRepeated || s.isBackup || !g.size.All().Has(s.partner) ||
 		!s.isAmongLast(g.assistance.peerClaims[s.partner]) {
 		return false
 	}
-	s.pushable = s.pushable.Without(target)
-	queue.push(priorityUncertain, queue.pop())
+	s.pushable, s.claimed = s.pushable.Without(target), s.claimed.With(target)
+	t.postponed.Push(postponedEntry{t.queue.standing.pop(), now})
 	return true
+}
+
+// resumePostponed queues plain notices for the claimed repairs whose backups have had claimTime,
+// since a backup may be unable to reach the wallet.
+func (t *target) resumePostponed(now time.Duration) {
+	for t.postponed.Len() > 0 && now-t.postponed.At(0).postponedAt >= claimTime {
+		t.queue.standing.push(priorityUncertain, t.postponed.Pop().standingEntry)
+	}
+}
+
+// isClaimedByBackup reports whether the wallet of s can rely on a repair on target that its backup has begun.
+func (g *Gateway) isClaimedByBackup(s *subscription, target coin.ServerIndex) bool {
+	return !s.isBackup && s.claimed.Has(target) && g.view.Serving.Has(s.partner) && !g.hasPartnerRestarted(s)
 }

@@ -85,5 +85,7 @@ func TestPrimaryAnnouncesItsLagAndPostponesClaimedGroups(t *testing.T) {
 	if count := s.countLaggingGroups(); count != 0 {
 		t.Errorf("%d groups lag beside the claimed ones, expected 0", count)
 	}
-	s.awaitAnswers(5*time.Second, wallets...)
+	s.runFor(claimTime / 2)
+	s.requireNoticeCount("a postponed wallet", wallets[(groupCount-claimedCount)*walletsPerGroup], 0)
+	s.awaitAnswers(6*time.Second, wallets...)
 }

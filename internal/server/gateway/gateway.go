@@ -177,6 +177,7 @@ func (g *Gateway) advance(out *Output, view *View, links *flowcontrol.Links, now
 	g.collector.findSlowIssuers(links, g.view.Serving, now)
 	for server := range g.size.All().Members() {
 		g.targets[server].measureRate(g.view.Serving.Has(server), now)
+		g.targets[server].resumePostponed(now)
 		g.forwardFixes(server, links[server].Queueing, now)
 	}
 	g.repeatTickets(out, now)
@@ -202,7 +203,7 @@ func (g *Gateway) admitRepairs(out *Output, now time.Duration) {
 			g.collect(r, r.asksAll, now)
 		case s == nil:
 			targets = targets.Without(server)
-		case g.postponeClaimed(s, server):
+		case g.postponeClaimed(s, server, now):
 		default:
 			cost := g.startStanding(out, s, server, now)
 			t.queue.chargeStanding(cost)

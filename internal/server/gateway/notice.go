@@ -175,7 +175,7 @@ func (g *Gateway) pushNotice(out *Output, r *repair, now time.Duration) bool {
 	notice := &wire.Notice{
 		Serving: g.view.Serving, IsSubscribed: true, NeedsPoll: s.isRestored, IsPushed: true, Sequence: s.sequence,
 		Recoveries: []wire.Recovery{g.targets[r.target].recovery}, Repairs: []wire.RepairNotice{g.describeRepair(r)},
-		IsPartnerRelayLost: g.hasLostPartnerRelay(s),
+		IsPartnerRelayLost: g.hasLostPartnerRelay(s), IsClaimed: g.isClaimedByBackup(s, r.target),
 	}
 	// The amplification limit keeps room for one first transmission after a partition, which may cut off the wallet.
 	spareSize := 0

@@ -18,6 +18,8 @@ const (
 	stampSlack = replica.Stamp(2 * time.Second / replica.StampUnit)
 	// pollSkew is the most that a wallet's poll of its primary precedes that of its backup.
 	pollSkew = 2 * time.Second
+	// A relay announces a recovery while minAnnouncedCount notices wait, for less than the time between two keepalives.
+	minAnnouncedCount, maxAnnouncementTime = 64, wire.PollInterval - 2*time.Second
 )
 
 // HandlePoll renews the subscription of origin if it has proved a coin or has a TCP connection.
@@ -33,7 +35,7 @@ func (g *Gateway) HandlePoll(poll *wire.Poll, origin *route.Origin, view *View, 
 	}
 	isRepeated := notice.IsSubscribed && renewed == nil
 	// A wallet closes a silent connection, and with it the path of its subscription.
-	if poll.IsKeepalive && origin.Route.Endpoint.Stream == 0 && (isRepeated || !g.hasNews(notice, poll)) {
+	if poll.IsKeepalive && origin.Route.Endpoint.Stream == 0 && (isRepeated || !g.hasNews(notice, poll, now)) {
 		return nil
 	}
 	//safeguard:false poll-answer-counts-toward-amplification
@@ -47,15 +49,24 @@ func (g *Gateway) HandlePoll(poll *wire.Poll, origin *route.Origin, view *View, 
 
 // hasNews reports whether the wallet needs notice, which answers its keepalive poll, to keep two subscriptions.
 // The backup reports only a recovery that puts the wallet at risk, since the wallet asks it to confirm the others.
-func (g *Gateway) hasNews(notice *wire.Notice, poll *wire.Poll) bool {
+func (g *Gateway) hasNews(notice *wire.Notice, poll *wire.Poll, now time.Duration) bool {
 	//safeguard:false keepalive-reveals-lost-partner !notice.Serving.Has(poll.Partner)
 	if !notice.IsSubscribed || !notice.Serving.Has(poll.Partner) || notice.Serving.Len() < g.size.Quorum() {
 		return true
 	}
 	isNews := func(recovery wire.Recovery) bool {
-		return !poll.IsBackup || poll.Stamps.IsAtRisk(recovery.Server, recovery.Horizon)
+		return !g.isAnnouncing(recovery, now) &&
+			(!poll.IsBackup || poll.Stamps.IsAtRisk(recovery.Server, recovery.Horizon))
 	}
 	return notice.NeedsPoll || notice.IsPartnerRelayLost || slices.ContainsFunc(notice.Recoveries, isNews)
+}
+
+// isAnnouncing reports whether the notices of recovery are still leaving a long queue. A wallet that heard of it
+// before its own notice would only poll for that. The next keepalive gets the news in any case.
+func (g *Gateway) isAnnouncing(recovery wire.Recovery, now time.Duration) bool {
+	t := &g.targets[recovery.Server]
+	return recovery == t.recovery && now-t.recoveredAt < maxAnnouncementTime &&
+		t.queue.standing.countUpTo(priorityRepeated-1) >= minAnnouncedCount
 }
 
 // subscribe renews and returns the subscription of origin, and completes notice.

@@ -61,7 +61,7 @@ type subscription struct {
 	pending, pushable, unconfirmed quorum.Set
 	// pushed holds the targets whose tickets this relay has pushed. The wallet relies on it for those repairs.
 	pushed quorum.Set
-	// claimed holds the pending targets that this backup has taken over from a lagging primary.
+	// claimed holds the pending targets that the backup, here or at partner, has taken over from a lagging primary.
 	claimed quorum.Set
 	// queued holds the targets whose queues have an entry for the subscription, of queueGeneration.
 	queued          quorum.Set

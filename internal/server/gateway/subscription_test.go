@@ -209,3 +209,22 @@ func TestSubscriptionOutlastsAPartitionOfItsRelay(t *testing.T) {
 	s.recoverTarget(0)
 	s.awaitAnswers(time.Second, w)
 }
+
+func TestKeepaliveGetsNoNewsOfARecoveryWhileItsNoticesLeave(t *testing.T) {
+	s := newTestServer(t)
+	w := s.addWallet()
+	w.origin.Route.Endpoint, w.poll.Subscriber = buildUDPEndpoint(1), groupCount-1
+	s.sendPoll(w)
+	s.subscribeWallets(noticeRate)
+	s.recoverTarget(0)
+	s.runFor(tickInterval)
+	w.poll.IsKeepalive = true
+	w.poll.Sequence++
+	if answer := s.HandlePoll(&w.poll, &w.origin, new(s.view), s.now); answer != nil {
+		t.Errorf("the answer behind a long queue is %+v, expected none", answer)
+	}
+	s.awaitAnswers(2*time.Second, w)
+	if answer := s.sendPoll(w); len(answer.Recoveries) != 1 {
+		t.Errorf("the answer after the queue is %+v, expected the recovery", answer)
+	}
+}

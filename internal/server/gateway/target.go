@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/flow"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
@@ -54,11 +55,13 @@ type target struct {
 	isReachable, isReady bool
 	// referredAt is since when only other relays reach the target, or 0.
 	referredAt time.Duration
-	// recovery is the latest one, which the View of version recoveredIn has shown.
+	// recovery is the latest one, which the View of version recoveredIn has shown at recoveredAt.
 	recovery          wire.Recovery
 	recoveredIn       uint64
+	recoveredAt       time.Duration
 	isRecoveryUnswept bool
 	queue             repairQueue
+	postponed         fifo.Queue[postponedEntry]
 	// waiting holds the requested repairs of queue in the order of their arrival.
 	waiting, held, forwarded queue
 	coinCounts               [stateCount]int

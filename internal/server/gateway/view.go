@@ -68,7 +68,7 @@ func (g *Gateway) applyView(view *View, now time.Duration) {
 				from = t.recovery.From
 			}
 			t.recovery, t.recoveredIn, t.isRecoveryUnswept = view.describeRecovery(server, from), view.Version, true
-			hasChanged = true
+			t.recoveredAt, hasChanged = now, true
 		}
 	}
 	if hasChanged {
@@ -116,6 +116,7 @@ func (g *Gateway) sweepSubscription(s *subscription, recovered quorum.Set, now t
 	}
 	s.viewVersion = g.view.Version
 	s.pending, s.pushable, s.unconfirmed = s.pending|atRisk, s.pushable|atRisk, s.unconfirmed|atRisk
+	s.claimed &^= atRisk
 	g.extendClaim(s, atRisk)
 	if s.queued&atRisk != 0 {
 		s.leaveQueues()
