@@ -134,7 +134,7 @@ func (g *Gateway) renewSubscription(s *subscription, poll *wire.Poll, origin *ro
 	}
 	s.subscriber, s.sequence, s.polledAt = poll.Subscriber, poll.Sequence, now
 	if !poll.IsKeepalive || s.needsPoll {
-		s.session = origin.Session
+		s.session, s.confirmedAt = origin.Session, now
 	}
 	s.isBackup, s.partner, s.isLarge, s.stamps = poll.IsBackup, poll.Partner, poll.IsLarge, stamps
 	s.isRestored, s.hasOpenRepair = false, hasOpenRepair

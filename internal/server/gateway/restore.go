@@ -73,10 +73,11 @@ func (g *Gateway) restoreSubscription(parsed *subscription, now time.Duration) b
 }
 
 // hasPartnerRestarted reports whether the wallet's other server may have lost its subscription since the poll of s.
+// A keepalive proves nothing, since nothing repeats the one to that server.
 func (g *Gateway) hasPartnerRestarted(s *subscription) bool {
 	if s.isRestored {
 		// A separate relay keeps its subscriptions while its server restarts.
 		return s.partnerRelay == 0 && g.view.Processes[s.partner] != s.partnerProcess
 	}
-	return g.restartedAt[s.partner] > max(s.polledAt-pollSkew, 0)
+	return g.restartedAt[s.partner] > max(s.confirmedAt-pollSkew, 0)
 }

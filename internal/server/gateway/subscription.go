@@ -29,6 +29,8 @@ type subscription struct {
 	subscriber, sequence uint32
 	// notifiedAt is the time of the latest notice of a repair, or 0.
 	polledAt, notifiedAt time.Duration
+	// confirmedAt is the time of the poll of session.
+	confirmedAt time.Duration
 	// roundTrip ran from the answer with the cookie to its echo. It is 0 if that is unknown.
 	roundTrip time.Duration
 	// viewVersion is that of the latest View whose recoveries pending reflects.

@@ -228,3 +228,18 @@ func TestKeepaliveGetsNoNewsOfARecoveryWhileItsNoticesLeave(t *testing.T) {
 		t.Errorf("the answer after the queue is %+v, expected the recovery", answer)
 	}
 }
+
+// The keepalive to the restarted primary is lost, so that one never asks for a poll.
+func TestKeepaliveLeavesABackupInChargeAfterItsPrimaryRestarted(t *testing.T) {
+	s := newTestServer(t)
+	w := s.addWallet()
+	w.poll.IsBackup = true
+	s.sendPoll(w)
+	s.view.Processes[testPartner]++
+	s.setServing(s.view.Serving)
+	s.runFor(2 * pollSkew)
+	w.poll.IsKeepalive = true
+	s.sendPoll(w)
+	s.recoverTarget(0)
+	s.awaitAnswers(time.Second, w)
+}
