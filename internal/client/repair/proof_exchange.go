@@ -68,8 +68,9 @@ func (p *part) sendProofs(
 		if reply.Epoch == progress.Epoch {
 			tickets.replaceTicket(k.Server, reply)
 		}
-		// Once a quorum has spoken, the link is not the cause, and doubled timeouts for one silent issuer would delay all coins of the run.
-		if (e.Replied | progress.Answered&^issuers).Len() >= caller.Engine.Size.Quorum() {
+		// Once all but one of a quorum have spoken, the link is not the cause,
+		// and doubled timeouts for one silent issuer would delay all coins of the run.
+		if (e.Replied | progress.Answered&^issuers).Len() >= caller.Engine.Size.Quorum()-1 {
 			e.MaxTimeout, e.MaxSendCount = e.Timeout, rpc.DefaultSendCount
 		}
 		if tickets.countMissing() == 0 {
