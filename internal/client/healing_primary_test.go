@@ -67,3 +67,25 @@ func TestWalletSubscribesToNoServerWhoseNoticeItAwaits(t *testing.T) {
 		t.Errorf("the wallet polled servers %b, expected %b", polledServers, healthyServers)
 	}
 }
+
+func TestWalletLeavesAHealingPrimaryOnItsBackupsAnswer(t *testing.T) {
+	f := startFakeFleet(t, 2)
+	var primaries []coin.ServerIndex
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+		if request.Op != wire.OpPoll {
+			return false
+		}
+		reply.Notice.Sequence = request.Poll.Sequence
+		if !request.Poll.IsBackup {
+			primaries = append(primaries, server)
+		} else if request.Poll.Sequence == 2 {
+			reply.Notice.Recoveries = []wire.Recovery{{Server: request.Poll.Partner, From: 1, To: 2, Horizon: 50}}
+		}
+		return true
+	}
+	f.restartWith(f.client.GetEntries())
+	f.runFor(3 * wire.PollInterval)
+	if len(primaries) < 3 || primaries[1] != primaries[0] || primaries[2] == primaries[0] {
+		t.Errorf("the primaries are %v, expected another one in the third poll", primaries)
+	}
+}

@@ -31,7 +31,7 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		sub.cookie = 0
 		if !notice.IsPushed {
 			// A target that the wallet leaves now spends no time on a new subscription.
-			s.noteHealingServers(notice.Recoveries)
+			s.noteHealingServers(notice.Recoveries, 0)
 		}
 		s.handlePollRequest(k.Server, notice)
 		return
@@ -53,9 +53,11 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		}
 	}
 	s.noteServing(sub, k.Server, notice)
-	// The answer to the first poll also has the recoveries of long ago.
-	if !isAnswer || s.sequence > 1 {
-		s.noteHealingServers(notice.Recoveries)
+	// The answer to the first poll also has the recoveries of long ago. A target that answers states its own queue.
+	if !isAnswer {
+		s.noteHealingServers(notice.Recoveries, 0)
+	} else if s.sequence > 1 {
+		s.noteHealingServers(notice.Recoveries, quorum.Set(0).With(k.Server))
 	}
 	isComplete := s.scheduler.ApplyRecoveries(k.Server, k.IsForRelay(), reply)
 	if notice.IsSubscribed && notice.Sequence == s.sequence {

@@ -80,11 +80,12 @@ func (s *Subscriber) FindRepairable() quorum.Set {
 	return servers
 }
 
-// noteHealingServers makes the next poll leave the servers of recoveries that the wallet has not handled yet.
-func (s *Subscriber) noteHealingServers(recoveries []wire.Recovery) {
+// noteHealingServers makes the next poll leave the servers of recoveries that the wallet has not handled yet,
+// except those of kept.
+func (s *Subscriber) noteHealingServers(recoveries []wire.Recovery, kept quorum.Set) {
 	for _, recovery := range recoveries {
 		for index := range s.subscriptions {
-			if sub := &s.subscriptions[index]; sub.server == recovery.Server &&
+			if sub := &s.subscriptions[index]; sub.server == recovery.Server && !kept.Has(sub.server) &&
 				recovery.To > s.rpc.Engine.Ledger.GetHandled(sub.server) {
 				sub.isHealing = true
 			}

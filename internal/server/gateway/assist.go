@@ -20,6 +20,8 @@ const (
 	idleDelay = 100 * time.Millisecond
 	// claimTime is how long a primary leaves a claimed repair to the backup alone.
 	claimTime = 2 * time.Second
+	// maxMeasuredDelay bounds the estimate for a queue that has stopped.
+	maxMeasuredDelay = 4 * time.Second
 	// drainTimeConstant is the time over which a relay's rate of standing repairs is averaged.
 	drainTimeConstant = 250 * time.Millisecond
 )
@@ -47,7 +49,7 @@ func (s *subscription) isAmongLast(count uint8) bool { return groupCount-s.getGr
 // countBacklog returns the number of standing repairs up to priority lowest that wait for this relay alone,
 // and not for their target to return.
 func (g *Gateway) countBacklog(lowest priority) (count int) {
-	for target := range g.reach.own.Members() {
+	for target := range g.reach.own.With(g.self).Members() {
 		count += g.targets[target].queue.standing.countUpTo(lowest)
 	}
 	return count
@@ -64,6 +66,12 @@ func (g *Gateway) measureDrainRate(now time.Duration) {
 	}
 	a.drainRate += (sample - a.drainRate) * min(float64(elapsed)/float64(drainTimeConstant), 1)
 	a.measuredCount, a.measuredAt = g.counts.NoticesIssued, now
+}
+
+// estimateQueueDelay returns how long count standing repairs take to leave.
+func (g *Gateway) estimateQueueDelay(count int) time.Duration {
+	measured := time.Duration(float64(count) / max(g.assistance.drainRate, 1) * float64(time.Second))
+	return max(g.pacer.EstimateDelay(float64(count)), min(measured, maxMeasuredDelay))
 }
 
 // countLaggingGroups returns how many of the last groups the wallets' backups should claim.

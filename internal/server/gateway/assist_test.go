@@ -89,3 +89,17 @@ func TestPrimaryAnnouncesItsLagAndPostponesClaimedGroups(t *testing.T) {
 	s.requireNoticeCount("a postponed wallet", wallets[(groupCount-claimedCount)*walletsPerGroup], 0)
 	s.awaitAnswers(6*time.Second, wallets...)
 }
+
+// A healing target's own pacer is slow, and it is no relay for itself.
+func TestTargetAnnouncesTheLagOfItsOwnSubscribers(t *testing.T) {
+	s := newTestServer(t)
+	for range 2 * noticeRate {
+		w := s.addWallet()
+		w.poll.Pending = 1 << self
+		s.sendPoll(w)
+	}
+	s.runFor(maxLag)
+	if s.countLaggingGroups() == 0 {
+		t.Errorf("no group lags with counts %+v, expected some", s.GetCounts())
+	}
+}

@@ -120,7 +120,7 @@ func (g *Gateway) addRepairNotices(notice *wire.Notice, s *subscription, now tim
 			notice.Repairs = append(notice.Repairs, g.describeRepair(r))
 		} else {
 			waitingCount := queue.standing.countUpTo(s.getPriority(priorityNormal))
-			notice.QueueDelay = max(notice.QueueDelay, g.pacer.EstimateDelay(float64(waitingCount)))
+			notice.QueueDelay = max(notice.QueueDelay, g.estimateQueueDelay(waitingCount))
 		}
 	}
 }
