@@ -1,15 +1,20 @@
 package pgstore
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
 )
 
 const (
-	// The pages of a scan grow from minPageRows to maxPageRows. The first holds all of a small wallet.
-	minPageRows = 64
-	maxPageRows = 4096
+	// The pages of a scan grow by pageGrowth from minPageRows to maxPageRows.
+	minPageRows, pageGrowth, maxPageRows = 4, 8, 4096
+	// readAheadRows is enough for all of a small wallet.
+	readAheadRows = 64
+	// maxReadAheadSize is the cached size of a partition from which on a random read gets no read-ahead. Such a
+	// partition, like that of a large host's tokens, may never fit.
+	maxReadAheadSize = 1 << 20
 	// maxCachedPageRows keeps a long scan from replacing the cache.
 	maxCachedPageRows = 256
 	// pageSizePerRow bounds the bytes of a page's values before its last one.
@@ -40,7 +45,7 @@ func (s *Store) readPage(base *version, request pageRequest) (result page, err e
 	whole := keyRange{prefix, append(prefix, 0xff)}
 	partition, isNew := s.cache.usePartition(prefix)
 	if isNew {
-		if _, err := s.loadPage(base, partition, pageRequest{keyRange: whole, rowLimit: minPageRows}); err != nil {
+		if _, err := s.loadPage(base, partition, pageRequest{keyRange: whole, rowLimit: readAheadRows}); err != nil {
 			return page{}, err
 		}
 	}
@@ -49,6 +54,9 @@ func (s *Store) readPage(base *version, request pageRequest) (result page, err e
 		result, _, err = s.fetchPage(base, request)
 	} else if result.isEmpty() {
 		extended := request
+		if partition.shouldReadAhead(request.start) {
+			extended.rowLimit = max(request.rowLimit, readAheadRows)
+		}
 		if request.isDescending {
 			extended.start = whole.start
 		} else {
@@ -59,6 +67,13 @@ func (s *Store) readPage(base *version, request pageRequest) (result page, err e
 	}
 	result.rows = base.revertPage(result)
 	return result, err
+}
+
+// shouldReadAhead reports whether p is small, or an earlier page has ended at the unknown key.
+func (p *cachedPartition) shouldReadAhead(key []byte) bool {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	return p.size.Load() < maxReadAheadSize || bytes.Equal(p.findInterval(key).Key, key)
 }
 
 func (p *cachedPartition) readPage(request pageRequest) page {

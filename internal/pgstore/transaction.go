@@ -79,7 +79,7 @@ func (t *transaction) scanRows(first pageRequest) iter.Seq2[[]byte, []byte] {
 					return
 				}
 			}
-			request.rowLimit = min(4*request.rowLimit, maxPageRows)
+			request.rowLimit = min(pageGrowth*request.rowLimit, maxPageRows)
 		}
 	}
 }
