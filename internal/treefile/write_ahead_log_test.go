@@ -52,6 +52,16 @@ func requireRows(t *testing.T, file *File, expected model) {
 	if actual, err := viewRows(file, partitions); err != nil || !maps.Equal(actual, expected) {
 		t.Fatalf("%d rows with error %v, expected the %d of the model", len(actual), err, len(expected))
 	}
+	listed := model{}
+	err := file.View(func(rows *Transaction) error {
+		for key, value := range rows.ListAllRows() {
+			listed[string(key)] = string(value)
+		}
+		return nil
+	})
+	if err != nil || !maps.Equal(listed, expected) {
+		t.Fatalf("ListAllRows has %d rows with error %v, expected the %d of the model", len(listed), err, len(expected))
+	}
 }
 
 // zeroPages returns a file system with content, in which the pages at offsets are zero.

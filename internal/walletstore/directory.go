@@ -122,7 +122,7 @@ func Create(ctx context.Context, config Config, backup *Backup) (err error) {
 	if config.IsReadOnly {
 		return fmt.Errorf("%s: %w", config.Directory, errReadOnly)
 	}
-	if err := cmp.Or(backup.checkKind(config.IsHost), config.checkEncryptionKey()); err != nil {
+	if err := cmp.Or(backup.checkKind(config.IsHost), config.checkEncryptionKey(), config.checkPostgres()); err != nil {
 		return err
 	}
 	if err := config.FS.MkdirAll(config.Directory); err != nil {
@@ -260,8 +260,8 @@ func Open(ctx context.Context, config Config) (*Database, error) {
 
 // lockDirectory returns a Database without a file.
 func lockDirectory(ctx context.Context, config Config) (*Database, error) {
-	if config.Postgres != nil && (!config.IsHost || config.IsReadOnly) {
-		return nil, fmt.Errorf("%w: only a host can use a database, and not read-only", pgstore.ErrConfig)
+	if err := config.checkPostgres(); err != nil {
+		return nil, err
 	}
 	if config.IsReadOnly {
 		config.FS = vfs.NewOverlay(config.FS)

@@ -69,6 +69,20 @@
 // an earlier release, and raises the floor above its stamps. A selection below the floor, or one that meets damage,
 // reads the ledgers. Both use only ordered keys and atomic commits.
 //
+// # PostgreSQL
+//
+// Package pgstore holds the same rows, and the wallet count as its sequence. It has no commit log, so a gap refuses
+// no key permanently. Its key check is the key "lodestone database key check". These rows replace files, and all but
+// the tokens are under wallet number 2^32 − 2, without a suffix:
+//
+//   - 30: The content of wallet.rollback, with loss_term and suspends_tokens.
+//   - 31: Empty. It exists in place of host.restored.
+//   - 32: The fleet file, once it has a succession.
+//   - 33: Only in a wallet.db, which it disables: the 16-byte ID of its move.
+//   - Tokens: Table 4 of wallet number 2^32 − 3 has the rows of tokens.db. The suffix is 8 bytes of the HMAC of the
+//     term "g" and the key up to its first slash, then 16 of that of "n" and the key. The row is the key as bytes,
+//     then the value.
+//
 // # Records
 //
 // A record starts with a type byte. A database row has the same fields without it.

@@ -45,6 +45,13 @@ func AcquirePostgres(ctx context.Context, config pgstore.Config) (LeasedStore, e
 	return store, nil
 }
 
+func (c *Config) checkPostgres() error {
+	if c.Postgres != nil && (!c.IsHost || c.IsReadOnly) {
+		return fmt.Errorf("%w: only a host can use a database, and not read-only", pgstore.ErrConfig)
+	}
+	return nil
+}
+
 // buildPostgresConfig completes c.Postgres for the host of key.
 func (c *Config) buildPostgresConfig(key Key) pgstore.Config {
 	config := *c.Postgres
