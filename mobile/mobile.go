@@ -39,11 +39,16 @@ type session struct {
 	isClosed  bool
 }
 
-// startSession runs the background work of opened. The caller holds mutex, or is the only user of w.
+// startBackgroundWork is called once, unless s serves only SyncWallet: the audit that is due
+// after six hours would check every coin a second time.
+func (s *session) startBackgroundWork() {
+	// Every later change, and Suspend, returns a storage error too.
+	s.background.Go(func() { _ = s.opened.Run(context.Background()) })
+}
+
+// startSession passes the changes of opened to the listener. The caller holds mutex, or is the only user of w.
 func (w *Wallet) startSession(opened *wallet.Wallet) {
 	started, events := &session{opened: opened}, opened.Subscribe(context.Background())
-	// Every later change, and Suspend, returns a storage error too.
-	started.background.Go(func() { _ = opened.Run(context.Background()) })
 	started.background.Go(func() {
 		for event := range events {
 			if event.Kind == wallet.EventChange {
@@ -102,7 +107,13 @@ func (w *Wallet) Suspend() error {
 func (w *Wallet) Resume() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	err := w.openSession()
-	w.isResumed = err == nil
-	return err
+	if w.isResumed {
+		return nil
+	}
+	if err := w.openSession(); err != nil {
+		return err
+	}
+	w.isResumed = true
+	w.session.startBackgroundWork()
+	return nil
 }

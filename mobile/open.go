@@ -102,5 +102,6 @@ func startWallet(directory string, open func(cache *wallet.KeyCache) (*wallet.Wa
 	}
 	w.notifier.getBalance = w.GetBalance
 	w.startSession(opened)
+	w.session.startBackgroundWork()
 	return w, nil
 }

@@ -24,8 +24,9 @@ type SyncResult struct {
 // every coin passes on every server that answers. It is for a background task, and needs no Resume: it opens a
 // suspended wallet, and suspends it again unless Resume was called meanwhile.
 //
-// It stops after timeoutMillis, and may then take 250 ms more to suspend. After the code "no_quorum", "timeout",
-// "fractured" or "suspended", its progress is stored and nothing is lost: let the platform retry the task.
+// It stops after timeoutMillis. If it has finished a transfer, it may then wait a few seconds for slow servers.
+// After the code "no_quorum", "timeout", "fractured" or "suspended", its progress is stored and nothing is lost:
+// let the platform retry the task.
 func (w *Wallet) SyncWallet(timeoutMillis int64) (*SyncResult, error) {
 	if timeoutMillis < 1 || timeoutMillis > maxSyncTimeout.Milliseconds() {
 		return nil, fmt.Errorf("%w: timeoutMillis is %d, expected 1 to %d",
