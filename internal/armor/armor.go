@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"unicode"
 	"unicode/utf8"
@@ -69,40 +68,40 @@ func ContainsPrefix(text string) bool { return prefixPattern.MatchString(text) }
 // that string, copies of it, even damaged ones, fragments, and white space, invisible format characters, mail quoting
 // and quoted-printable line breaks within it. An error wraps [ErrMalformed] or
 // [ErrTooLarge] and never quotes the body.
-func Decode(kind string, text []byte) ([]byte, error) { return decodeNewest(kind, FirstVersion, text) }
-
-// decodeNewest is Decode for the highest format version up to maxVersion that text has.
-func decodeNewest(kind string, maxVersion int, text []byte) ([]byte, error) {
-	bodies, err := DecodeAll(kind, maxVersion, text)
-	// Choosing one of several would silently drop the others.
-	switch {
-	case len(bodies) == 0:
-		return nil, err
-	case slices.ContainsFunc(bodies, func(body []byte) bool { return !bytes.Equal(body, bodies[0]) }):
-		return nil, fmt.Errorf("%w: the text holds more than one %s, and they differ; pass one at a time", ErrMalformed, kind)
-	case err != nil:
-		return nil, fmt.Errorf("%w: the text holds an intact %s, and a damaged one that may be another; "+
-			"pass only the intact one", ErrMalformed, kind)
-	}
-	return bodies[0], nil
+func Decode(kind string, text []byte) ([]byte, error) {
+	body, _, err := DecodeVersioned(kind, FirstVersion, text)
+	return body, err
 }
 
 // DecodeAll is [Decode] for one or more strings, which may differ. It returns the bodies of the valid ones in order,
 // and the error of the first other that is neither a copy of one nor a fragment beside one. If text has
 // only fragments, [IsFragment] holds for the error. It reads the highest format version up to maxVersion that text has.
 func DecodeAll(kind string, maxVersion int, text []byte) (bodies [][]byte, err error) {
-	if len(text) > MaxTextSize {
-		return nil, fmt.Errorf("%w: more than %d bytes, the limit for a %s", ErrTooLarge, MaxTextSize, kind)
+	if err := checkTextSize(kind, text); err != nil {
+		return nil, err
 	}
 	text = normalizeText(text)
-	var prefix, rest []byte
-	hasPrefix := false
-	for version := maxVersion; version >= FirstVersion && !hasPrefix; version-- {
-		prefix = buildPrefix(kind, version)
-		_, rest, hasPrefix = bytes.Cut(text, prefix)
+	for version := maxVersion; version >= FirstVersion; version-- {
+		if bodies, err := decodeVersion(kind, version, text); bodies != nil || err != nil {
+			return bodies, err
+		}
 	}
+	return nil, fmt.Errorf("%w: %w", ErrMalformed, describeMissingPrefix(kind, maxVersion, text))
+}
+
+func checkTextSize(kind string, text []byte) error {
+	if len(text) > MaxTextSize {
+		return fmt.Errorf("%w: more than %d bytes, the limit for a %s", ErrTooLarge, MaxTextSize, kind)
+	}
+	return nil
+}
+
+// decodeVersion is DecodeAll for one version and a normalized text. Both results are nil if text lacks that prefix.
+func decodeVersion(kind string, version int, text []byte) (bodies [][]byte, err error) {
+	prefix := buildPrefix(kind, version)
+	_, rest, hasPrefix := bytes.Cut(text, prefix)
 	if !hasPrefix {
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, describeMissingPrefix(kind, maxVersion, text))
+		return nil, nil
 	}
 	intactStarts := map[string]bool{}
 	var damaged []damagedString

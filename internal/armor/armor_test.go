@@ -129,3 +129,21 @@ func TestDecodeTellsADamagedCopyFromAnotherDamagedString(t *testing.T) {
 	requireError(t, other[:200]+"\n"+text, armor.ErrMalformed, "a damaged one that may be another")
 	requireError(t, text[:60]+"...\n"+text[:200], armor.ErrMalformed, "truncated: 180 characters")
 }
+
+func TestDecodeVersionedIgnoresOnlyAFragmentOfAnotherVersion(t *testing.T) {
+	body := bytes.Repeat([]byte("body "), 50)
+	for version := 1; version <= 2; version++ {
+		text := string(armor.EncodeVersion("payment", version, body))
+		other := string(armor.EncodeVersion("payment", 3-version, body))
+		decoded, decodedVersion, err := armor.DecodeVersioned("payment", 2, []byte(other[:20]+" follows.\n"+text))
+		if err != nil || decodedVersion != version || !bytes.Equal(decoded, body) {
+			t.Errorf("version %d with error %v, expected the payment of version %d", decodedVersion, err, version)
+		}
+		for _, second := range []string{other, other[:200]} {
+			_, _, err := armor.DecodeVersioned("payment", 2, []byte(text+"\n"+second))
+			if !errors.Is(err, armor.ErrMalformed) {
+				t.Errorf("a second string of %d characters gives error %v, expected ErrMalformed", len(second), err)
+			}
+		}
+	}
+}
