@@ -9,7 +9,8 @@ import (
 // MaxPageSize is the highest limit of [Wallet.GetHistory].
 const MaxPageSize = 1000
 
-// Operation is one item of the history, with what has become of it so far. Amounts are in the fleet's smallest unit.
+// Operation is one item of the history, with what has become of it so far. Amounts are in the fleet's smallest unit,
+// except that a repair counts coins.
 type Operation struct {
 	// ID ascends with time. It has 16 digits, and so needs 64 bits.
 	ID int64
@@ -31,6 +32,12 @@ type Operation struct {
 	BalanceChange int64
 	// ClaimTimeMillis is when the wallet last saw a part of a send claimed, or 0.
 	ClaimTimeMillis int64
+	// Purpose is "change" or "refund" in a receive that has paid one, and in the send with which it did.
+	// RepaymentID is that send in the receive, and ReceiveID that receive in the send.
+	Purpose                string
+	RepaymentID, ReceiveID int64
+	// IsUnsettled means that a receive may still pay change or a refund. For IsWithheld, see [Receipt.State].
+	IsUnsettled, IsWithheld bool
 }
 
 // HistoryPage is a result of [Wallet.GetHistory].
@@ -86,9 +93,11 @@ func convertOperation(operation wallet.Operation, err error) (*Operation, error)
 	}
 	converted := &Operation{
 		ID: int64(operation.ID), Kind: string(operation.Kind), TimeMillis: operation.Time.UnixMilli(),
-		IdempotencyKey: operation.IdempotencyKey, Amount: int64(operation.CoinCount),
+		IdempotencyKey: operation.IdempotencyKey, Amount: int64(operation.Amount),
 		Pending: int64(operation.Pending), Saved: int64(operation.Saved), Taken: int64(operation.Taken),
 		Uncertain: int64(operation.Uncertain), BalanceChange: int64(operation.BalanceChange),
+		Purpose: string(operation.Purpose), RepaymentID: int64(operation.RepaymentID),
+		ReceiveID: int64(operation.ReceiveID), IsUnsettled: operation.IsUnsettled, IsWithheld: operation.IsWithheld,
 	}
 	if !operation.ClaimTime.IsZero() {
 		converted.ClaimTimeMillis = operation.ClaimTime.UnixMilli()

@@ -10,30 +10,36 @@ import (
 
 var errKeyRequired = fmt.Errorf("%w: idempotencyKey is empty, expected a new one for each payment and the same one for each retry", wallet.ErrInvalidRequest)
 
-// Balance counts a wallet's coins.
+// Balance holds the value of a wallet's coins, in the fleet's smallest unit.
 type Balance struct {
 	// Owned coins can be sent, Sent ones are in unclaimed payments, and Incoming ones in unfinished receives,
 	// also of the wallet's own payment, or in another unfinished transfer to it.
 	Owned, Sent, Incoming int
-	// Suspect counts the coins in any of these states that are not known to pass on every server.
+	// Suspect is the number, not the value, of the coins in these states that are not known to pass on every server.
 	Suspect int
-	// Restored counts the owned coins that a forgotten payment may contain.
-	// They can be sent after [Wallet.RotateRestoredCoins].
+	// Restored is the part of Owned that a forgotten payment may contain.
+	// It can be sent after [Wallet.RotateRestoredCoins].
 	Restored int
 	// RestoreUnfinished means that the wallet is still searching for coins.
 	RestoreUnfinished bool
+	// Reserved is the part of Owned that an unfinished receive may pay as change or as a refund.
+	Reserved int
+	// IsCapped means that a value is above 2^31 − 1 in a 32-bit program, and is given as that.
+	IsCapped bool
 }
 
 // GetBalance asks no server, and also works while the wallet is suspended.
 func (w *Wallet) GetBalance() *Balance {
 	balance := w.getOpened().Balance()
+	incoming := int64(balance.Incoming) + int64(balance.Rotating)
 	return &Balance{
-		balance.Owned, balance.Sent, balance.Incoming + balance.Rotating,
-		balance.Suspect, balance.Restored, balance.RestoreUnfinished,
+		Owned: balance.Owned, Sent: balance.Sent, Incoming: int(min(incoming, wallet.MaxAmount)),
+		Suspect: balance.Suspect, Restored: balance.Restored, RestoreUnfinished: balance.RestoreUnfinished,
+		Reserved: balance.Reserved, IsCapped: balance.IsCapped || incoming > wallet.MaxAmount,
 	}
 }
 
-// SendCoins returns the text of a payment of count coins. Whoever has it can take them. Store
+// SendCoins returns the text of a payment that is worth exactly count. Whoever has it can take the coins. Store
 // idempotencyKey first: after a suspension or a kill, a call with the same key returns the same payment.
 // The code "outcome_unknown" means that the wallet's files have returned to an earlier state, and that the
 // key may have paid since: ask the payee. A key from a later [Wallet.GenerateIdempotencyKey] never gets it.
@@ -62,9 +68,10 @@ func (w *Wallet) SendCoinsWithRestoreID(count int, idempotencyKey, restoreID str
 	return string(sent.Payment.Encode()), nil
 }
 
-// ReceivePayment takes the coins of payment and returns their number. It fails unless all are saved, or if requiredCount
-// is neither 0 nor their number. After the code "no_quorum", "transfer_pending", "busy", "timeout" or "suspended",
-// repeat it with the same idempotencyKey. Each repeat returns the number again, so credit once for each key.
+// ReceivePayment takes the coins of payment and returns their value. It fails unless all are saved, or if
+// requiredCount is neither 0 nor their value. It pays no change or refund; [Wallet.ReceiveAmount] does.
+// After the code "no_quorum", "transfer_pending", "busy", "timeout" or "suspended",
+// repeat it with the same idempotencyKey. Each repeat returns the value again, so credit once for each key.
 func (w *Wallet) ReceivePayment(payment string, requiredCount int, idempotencyKey string) (int, error) {
 	if idempotencyKey == "" {
 		return 0, errKeyRequired

@@ -27,7 +27,7 @@ func (w *Wallet) PreviewPayment(payment string) (*Preview, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &Preview{Amount: int64(preview.CoinCount), Claimable: int64(preview.Claimable), State: "claimable"}
+	result := &Preview{Amount: int64(preview.Amount), Claimable: int64(preview.Claimable), State: "claimable"}
 	if cause := preview.Err(); cause != nil {
 		result.State = GetErrorCode(cause)
 	}
