@@ -2,11 +2,13 @@ package wallet
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -44,4 +46,22 @@ func (h *Host) CountSelectedCoins(minStamp uint32) (coinCount int, err error) {
 		}
 		coinCount += len(coins)
 	}
+}
+
+// AddEvents stores count finished receives of 5 coins in w, each with its event, in commits of about commitSize.
+func (w *Wallet) AddEvents(count, commitSize int) error {
+	coins := slices.Repeat([]walletstore.OperationCoin{{Status: walletstore.StatusSaved}}, 5)
+	for index := range count {
+		for offset := range coins {
+			coins[offset].Coin = coin.ID(5*index + offset)
+		}
+		w.store.AddOperation(walletstore.Operation{Kind: walletstore.KindReceive, Key: fmt.Sprint("order-", index)}, coins)
+		if (index+1)%commitSize != 0 {
+			continue
+		}
+		if err := w.store.Sync(); err != nil {
+			return err
+		}
+	}
+	return w.store.Sync()
 }
