@@ -51,7 +51,15 @@ func (h *Host) CloseAccountContext(ctx context.Context, id string, options Close
 			return err
 		}
 	}
-	return w.syncAfter(err)
+	if err := w.syncAfter(err); err != nil || options.AllowPending {
+		return err
+	}
+	// Only the result of ClosedAccount can finish the account's transfers to other accounts.
+	sends, err := w.store.ListAddressedSends()
+	if len(sends) > 0 {
+		_, err = h.ClosedAccount(id)
+	}
+	return err
 }
 
 // finishIntents drives the pending transfers of an account that is being closed, and reports none of them.

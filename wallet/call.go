@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"example.com/lodestone/internal/client/operation"
@@ -41,6 +42,11 @@ func (c *call) runRequest(ctx context.Context, request operation.Request, deferr
 		return operation.Result{}, fmt.Errorf("%w: the idempotency key has %d bytes, expected at most %d",
 			ErrInvalidRequest, len(request.Key), MaxIdempotencyKeySize)
 	}
+	isCallersKey := request.Peer == nil || request.Kind == operation.KindSend
+	if isCallersKey && strings.HasPrefix(request.Key, operation.PeerKeyPrefix) {
+		return operation.Result{}, fmt.Errorf("%w: the idempotency key starts with %q, which is reserved",
+			ErrInvalidRequest, operation.PeerKeyPrefix)
+	}
 	request.Time, c.asksServers = time.Now(), request.Kind != operation.KindSend
 	c.hasAutomaticKey = request.Key == ""
 	if deferral != nil {
@@ -48,7 +54,9 @@ func (c *call) runRequest(ctx context.Context, request operation.Request, deferr
 	}
 	prepare := c.approve
 	c.approve = func(ctx context.Context, started *operation.Call) error {
-		if err := c.wallet.checkAccount(request.Kind); err != nil {
+		// The change or refund of a transfer is the payer's own money, so its closed account takes that too.
+		isRepayment := c.wallet.isPayout && request.Peer != nil && request.Price == 0
+		if err := c.wallet.checkAccount(request.Kind); err != nil && !isRepayment {
 			return err
 		}
 		if deferral != nil && deferral.RepeatsOnly {

@@ -45,7 +45,7 @@ func BenchmarkEventLog(b *testing.B) {
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
 			directory := createDirectory()
 			host := must(wallet.CreateHost(b.Context(), directory, localFleet.Description, wallet.Options{}))
-			must(0, must(host.CreateWallet(b.Context(), "shop")).AddEvents(count, 100))
+			must(0, must(host.CreateWallet(b.Context(), "shop")).AddEvents(count, "order-", 5))
 			must(0, host.Close())
 			measure := func(unit string, run func()) {
 				startTime := time.Now()

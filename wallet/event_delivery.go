@@ -13,7 +13,11 @@ import (
 
 const (
 	// MaxEventBatchSize is the most events in one batch of [EventLog.Deliver].
-	MaxEventBatchSize = 256
+	MaxEventBatchSize = 1000
+	// maxBatchJSONSize keeps a batch within 1 MiB, the default limit of nginx for a body.
+	maxBatchJSONSize = 1<<20 - 1024
+	// maxEventJSONSize bounds an event, except for its key, whose bytes take up to 6 each, and its coins.
+	maxEventJSONSize, maxCoinJSONSize = 900, 11
 	// The delay after a failed delivery doubles from minDeliveryDelay up to maxDeliveryDelay.
 	minDeliveryDelay = 250 * time.Millisecond
 	maxDeliveryDelay = time.Minute
@@ -77,8 +81,9 @@ func (d *delivery) deliverBatch(ctx context.Context, consume func(context.Contex
 	if err != nil || len(page.Events) == 0 {
 		return err
 	}
+	isBehind := page.truncate() || len(page.Events) == MaxEventBatchSize
 	d.progress = walletstore.Delivery{Acknowledged: page.After, BatchEnd: page.Next}
-	if err := d.storeProgress(len(page.Events) == MaxEventBatchSize); err != nil {
+	if err := d.storeProgress(isBehind); err != nil {
 		return err
 	}
 	if err := consume(ctx, page); err != nil {
@@ -89,6 +94,22 @@ func (d *delivery) deliverBatch(ctx context.Context, consume func(context.Contex
 		return d.storeProgress(false)
 	}
 	return nil
+}
+
+// truncate removes the events of p beyond maxBatchJSONSize, and reports whether there were any.
+func (p *EventPage) truncate() bool {
+	size := 0
+	for index, event := range p.Events {
+		size += maxEventJSONSize
+		if event.Operation != nil {
+			size += 6*len(event.Operation.IdempotencyKey) + maxCoinJSONSize*len(event.Operation.Coins)
+		}
+		if size > maxBatchJSONSize {
+			p.Events, p.Next = p.Events[:index], p.Events[index-1].ID
+			return true
+		}
+	}
+	return false
 }
 
 func (d *delivery) storeProgress(isUrgent bool) error {

@@ -2,6 +2,7 @@ package wallet_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -169,4 +170,22 @@ func TestWaitForEventsEndsWithTheHost(t *testing.T) {
 	time.AfterFunc(10*time.Millisecond, func() { _ = host.Close() })
 	_, err = host.EventLog().Read(t.Context(), query)
 	requireError(t, err, wallet.ErrClosed)
+}
+
+func TestBatchOfTheLargestEventsStaysWithin1MiB(t *testing.T) {
+	const eventCount = 500
+	host := createTestHost(t, createDirectory())
+	w := must(host.CreateWallet(t.Context(), strings.Repeat("w", 64)))
+	requireError(t, w.AddEvents(eventCount, strings.Repeat("<", wallet.MaxIdempotencyKeySize-3), wallet.MaxOperationCoins), nil)
+	attempts, results, stop := startDelivery(t, host.EventLog())
+	defer stop()
+	batchCount := 0
+	for cursor := (wallet.EventCursor{}); cursor != host.EventLog().GetLastCursor(); batchCount++ {
+		page := <-attempts
+		requireEqual(t, "start of the batch", page.After, cursor)
+		requireEqual(t, "whether the batch fits", len(must(json.Marshal(page))) < 1<<20, true)
+		cursor = page.Events[len(page.Events)-1].ID
+		results <- nil
+	}
+	requireEqual(t, "batch count", batchCount, 2)
 }

@@ -48,15 +48,15 @@ func (h *Host) CountSelectedCoins(minStamp uint32) (coinCount int, err error) {
 	}
 }
 
-// AddEvents stores count finished receives of 5 coins in w, each with its event, in commits of about commitSize.
-func (w *Wallet) AddEvents(count, commitSize int) error {
-	coins := slices.Repeat([]walletstore.OperationCoin{{Status: walletstore.StatusSaved}}, 5)
+// AddEvents stores count finished receives of coinCount coins in w, each with its event, in commits of about 100.
+func (w *Wallet) AddEvents(count int, keyPrefix string, coinCount int) error {
+	coins := slices.Repeat([]walletstore.OperationCoin{{Status: walletstore.StatusSaved}}, coinCount)
 	for index := range count {
 		for offset := range coins {
-			coins[offset].Coin = coin.ID(5*index + offset)
+			coins[offset].Coin = 1<<31 + coin.ID(coinCount*index+offset)
 		}
-		w.store.AddOperation(walletstore.Operation{Kind: walletstore.KindReceive, Key: fmt.Sprint("order-", index)}, coins)
-		if (index+1)%commitSize != 0 {
+		w.store.AddOperation(walletstore.Operation{Kind: walletstore.KindReceive, Key: fmt.Sprint(keyPrefix, index)}, coins)
+		if (index+1)%100 != 0 {
 			continue
 		}
 		if err := w.store.Sync(); err != nil {

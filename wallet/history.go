@@ -79,6 +79,8 @@ type Operation struct {
 	Purpose     Purpose     `json:"purpose,omitempty"`
 	RepaymentID OperationID `json:"repayment_id,omitempty"`
 	ReceiveID   OperationID `json:"receive_id,omitempty"`
+	// Peer is the other account of an operation that belongs to a [Host.Transfer].
+	Peer string `json:"peer,omitempty"`
 	// IsUndelivered means that the request had a [Deferral] and no key, and is not marked as reported.
 	IsUndelivered bool `json:"-"`
 }
@@ -165,6 +167,9 @@ func convertOperation(operation *walletstore.Operation) Operation {
 	converted.CoinCount = converted.Amount
 	if operation.Repayment != nil {
 		converted.addRepayment(operation)
+	}
+	if peer := operation.Peer; peer != nil {
+		converted.Peer, converted.Price = peer.Account, max(converted.Price, peer.Amount)
 	}
 	for index := range converted.Coins {
 		converted.Coins[index] = CoinID(operation.Coins[index].Coin)

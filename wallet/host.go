@@ -53,6 +53,8 @@ type Host struct {
 	// ownWallet is the only wallet of a directory that is not a host's.
 	ownWallet     *Wallet
 	claimWatchers [claim.KindLimit]claimWatcher
+	// deliveryLocks has a lock for each addressed send that is being delivered.
+	deliveryLocks taskLocks
 	sentCoins     sentIndex
 	// isDelivering means that EventLog.Deliver is running.
 	isDelivering atomic.Bool

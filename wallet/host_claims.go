@@ -81,6 +81,9 @@ func (c *claimWatcher) countCoins(a *walletstore.Account) int {
 func (c *claimWatcher) runTask(ctx context.Context, task claim.Task) {
 	w, err := c.host.loadWalletInService(task.Account)
 	next := claim.Task{Account: task.Account, CheckCount: task.CheckCount + 1}
+	if w != nil && c.kind == claim.KindSent {
+		w.deliverOpenSends(ctx)
+	}
 	if w != nil {
 		isPostponed := make(chan bool, 1)
 		source := c.host.reportSource.Load()

@@ -19,9 +19,9 @@ const (
 	LogSendCancelled LogEventType = "send.cancelled"
 	// LogSendUpdated is any other change of a payment, such as the claim of a part.
 	LogSendUpdated LogEventType = "send.updated"
-	// LogReceiveUpdated means that some coins are decided, and that others are pending.
+	// LogReceiveUpdated means that some coins are decided, and that others, or the change, are pending.
 	LogReceiveUpdated LogEventType = "receive.updated"
-	// LogReceiveFinished means that every coin is decided. Only Operation.Saved is new money.
+	// LogReceiveFinished means that every coin is decided, and any change or refund stored.
 	LogReceiveFinished LogEventType = "receive.finished"
 	// LogWalletCreated and LogWalletClosed concern the accounts of a host.
 	LogWalletCreated LogEventType = "wallet.created"
@@ -85,7 +85,7 @@ func convertEvent(stored *walletstore.Event) LogEvent {
 
 func classifyChange(operation *Operation) LogEventType {
 	switch {
-	case operation.Pending > 0:
+	case operation.Pending > 0 || operation.IsUnsettled:
 		return LogEventType(operation.Kind + ".updated")
 	case operation.Kind != KindSend:
 		return LogEventType(operation.Kind + ".finished")

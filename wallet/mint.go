@@ -24,6 +24,8 @@ import (
 type MintRequest struct {
 	// KeyPath is the fleet's private mint key file. A repeat reads it only to replace IDs that another mint has won.
 	KeyPath string
+	// Key, unless it is nil, is used in place of the file KeyPath.
+	Key ed25519.PrivateKey
 	// Amount is the value of the new coins, of which there are at most MaxPaymentCoins. Count is its earlier name.
 	Amount, Count int
 	// Denomination is the value of each coin, and divides Amount. With 0, the mint takes 10 coins of each
@@ -49,6 +51,9 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 		return TransferResult{}, fmt.Errorf("mint: %w", err)
 	}
 	signer := mintSigner{wallet: w, keyPath: request.KeyPath}
+	if request.Key != nil {
+		signer.keyPath, signer.givenKey = "the given key", request.Key
+	}
 	defer signer.releaseIDs()
 	c := call{wallet: w, coinCount: len(values)}
 	c.approve = func(ctx context.Context, started *operation.Call) error {
@@ -101,6 +106,8 @@ func (w *Wallet) planMint(ctx context.Context, request *MintRequest) (amount int
 type mintSigner struct {
 	wallet  *Wallet
 	keyPath string
+	// givenKey replaces the file, unless it is nil.
+	givenKey ed25519.PrivateKey
 	// key is nil until it is needed. It is read once, since keyPath may be a pipe.
 	key ed25519.PrivateKey
 	// ids holds the latest coins, which are reserved in the host.
@@ -116,7 +123,7 @@ func (s *mintSigner) releaseIDs() {
 func (s *mintSigner) supplyOffers(ctx context.Context, started *operation.Call, values []coin.Value) (err error) {
 	w := s.wallet
 	if s.key == nil {
-		s.key, err = w.loadMintKey(ctx, s.keyPath)
+		s.key, err = w.loadMintKey(ctx, s.keyPath, s.givenKey)
 	}
 	if err != nil {
 		return err
@@ -174,9 +181,13 @@ func (w *Wallet) signMints(key ed25519.PrivateKey, ids []coin.ID) []client.Offer
 	})
 }
 
-// loadMintKey reads the key file path, which must hold the fleet's current mint key.
-func (w *Wallet) loadMintKey(ctx context.Context, path string) (ed25519.PrivateKey, error) {
-	key, err := textinput.ReadInterruptibly(ctx, func() (ed25519.PrivateKey, error) { return fleet.LoadMintKey(path) })
+// loadMintKey returns key, or else reads the key file path. It must be the fleet's current mint key.
+func (w *Wallet) loadMintKey(ctx context.Context, path string, key ed25519.PrivateKey) (_ ed25519.PrivateKey, err error) {
+	if key == nil {
+		key, err = textinput.ReadInterruptibly(ctx, func() (ed25519.PrivateKey, error) { return fleet.LoadMintKey(path) })
+	} else if len(key) != ed25519.PrivateKeySize {
+		err = fmt.Errorf("%w: the mint key has %d bytes, expected %d", ErrInvalidRequest, len(key), ed25519.PrivateKeySize)
+	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, buildQuorumError("no free coin ID is known", "the timeout ended before "+path+" was read", "no ID was signed")
 	} else if err != nil {

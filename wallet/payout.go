@@ -28,13 +28,17 @@ func (h *Host) ClosedAccount(id string) (*Wallet, error) {
 		return nil, fmt.Errorf("%w: the account of wallet %q is open, expected a closed one", ErrInvalidRequest, id)
 	}
 	payout := h.wallets.Find(closed.store.GetNumber() | payoutBit)
-	if payout == nil {
+	isNew := payout == nil
+	if isNew {
 		payout, err = h.addPayoutWallet(closed)
 	}
 	if err != nil {
 		return nil, err
 	}
 	h.copyGap(payout)
+	if isNew {
+		go payout.deliverPayoutSends()
+	}
 	return payout, nil
 }
 

@@ -44,6 +44,11 @@ type ReceiveRequest struct {
 // A repeat sends the ballots of the credited coins that the wallet still holds once more. That brings back
 // coins that a check calls [HealthUnknown] after more than 6 rollbacks, unless someone else has taken them since.
 func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferResult, error) {
+	return w.runReceive(ctx, request, nil)
+}
+
+// runReceive is Receive for a payment of peer, unless that is nil.
+func (w *Wallet) runReceive(ctx context.Context, request ReceiveRequest, peer *operation.Peer) (TransferResult, error) {
 	if err := w.checkReceive(&request); err != nil {
 		return TransferResult{}, fmt.Errorf("receive: %w", err)
 	}
@@ -55,7 +60,7 @@ func (w *Wallet) Receive(ctx context.Context, request ReceiveRequest) (TransferR
 		return w.checkCapacity(request.Payment.Amount())
 	}}
 	result, err := c.runTransfer(ctx, operation.Request{
-		Kind: operation.KindReceive, Offers: offers, Payment: request.Payment.body,
+		Kind: operation.KindReceive, Peer: peer, Offers: offers, Payment: request.Payment.body,
 		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
 		IsAllOrNothing: isAllOrNothing, Price: request.Amount, MaxCoins: MaxPaymentCoins,
 	}, request.Deferral)

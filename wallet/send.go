@@ -70,7 +70,7 @@ const (
 //
 // During an unfinished restore it first asks the servers which coins are spent, and may return [ErrNoQuorum].
 func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, error) {
-	result, err := w.runSend(ctx, request)
+	result, err := w.runSend(ctx, request, nil, nil)
 	if err != nil {
 		return SendResult{}, fmt.Errorf("send: %w", err)
 	}
@@ -120,7 +120,9 @@ func (w *Wallet) checkSend(request *SendRequest) (int, error) {
 	}
 }
 
-func (w *Wallet) runSend(ctx context.Context, request SendRequest) (operation.Result, error) {
+// runSend makes an addressed send if peer is not nil. checkPeer then runs before a new one is stored.
+func (w *Wallet) runSend(ctx context.Context, request SendRequest, peer *operation.Peer, checkPeer func() error,
+) (operation.Result, error) {
 	amount, err := w.checkSend(&request)
 	if err := cmp.Or(err, w.Err()); err != nil {
 		return operation.Result{}, err
@@ -147,10 +149,13 @@ func (w *Wallet) runSend(ctx context.Context, request SendRequest) (operation.Re
 				return fmt.Errorf("nothing was sent: %w", err)
 			}
 		}
+		if peer != nil {
+			return checkPeer()
+		}
 		return nil
 	}}
 	return c.runRequest(ctx, operation.Request{
-		Kind: operation.KindSend, Count: amount, IDs: ids,
+		Kind: operation.KindSend, Peer: peer, Count: amount, IDs: ids,
 		MaxAmount: request.MaxAmount, MaxCoins: min(cmp.Or(request.MaxCoins, MaxPaymentCoins), MaxPaymentCoins),
 		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
 	}, request.Deferral)
@@ -181,6 +186,10 @@ func (w *Wallet) Payment(id OperationID) (*Payment, error) {
 	send, err := w.operations.FindSend(uint64(id))
 	if err != nil {
 		return nil, err
+	}
+	if send.IsAddressed() {
+		return nil, fmt.Errorf("%w: send %d belongs to a transfer between accounts, whose payment never leaves the host",
+			ErrNotFound, id)
 	}
 	return w.derivePayment(send.Coins), nil
 }

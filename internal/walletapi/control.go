@@ -36,11 +36,16 @@ func ListenOnControlSocket(directory string) (net.Listener, error) {
 	return listener, nil
 }
 
-func listControlRoutes() []route {
-	return []route{
+func listControlRoutes(isHost bool) []route {
+	routes := []route{
 		{http.MethodPost, backupPath, accessPublic, nil, false, (*call).serveControlBackup},
 		buildEventLogRoute(accessPublic),
 	}
+	if !isHost {
+		return routes
+	}
+	return append(routes, buildTransferRoute(accessPublic), buildMintRoute(accessPublic),
+		route{http.MethodGet, HostBalancePath, accessPublic, nil, false, serveJSON((*call).getHostBalance)})
 }
 
 // controlBackupRequest carries the passphrase as bytes, because a passphrase file need not be UTF-8.

@@ -20,7 +20,11 @@ type DaemonRequest struct {
 }
 
 // daemonError is an error response. It wraps the error of package wallet that has its code.
-type daemonError struct{ errorResponse }
+type daemonError struct {
+	Message string `json:"error"`
+	Code    string `json:"code"`
+	Result  any    `json:"result"`
+}
 
 func (e daemonError) Error() string { return e.Message }
 
@@ -31,7 +35,7 @@ func (e daemonError) Unwrap() error {
 	return nil
 }
 
-// Call sends request, and decodes the answer into result.
+// Call sends request, and decodes the answer into result, or the result of an error if it has one.
 func (d Daemon) Call(ctx context.Context, request DaemonRequest, result any) error {
 	response, err := d.send(ctx, request)
 	if err != nil {
@@ -40,7 +44,8 @@ func (d Daemon) Call(ctx context.Context, request DaemonRequest, result any) err
 	defer response.Body.Close()
 	var failure daemonError
 	if response.StatusCode != http.StatusOK {
-		result = &failure.errorResponse
+		failure.Result = result
+		result = &failure
 	}
 	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
 		return fmt.Errorf("read the daemon's answer with status %d: %w", response.StatusCode, err)

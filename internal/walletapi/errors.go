@@ -64,6 +64,8 @@ var errorKinds = []errorKind{
 	{wallet.ErrAlreadyReceived, http.StatusConflict, "already_received"},
 	{wallet.ErrWrongAmount, http.StatusConflict, "wrong_amount"},
 	{wallet.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
+	{wallet.ErrTransferReturned, http.StatusConflict, "transfer_returned"},
+	{wallet.ErrTransferUnfinished, http.StatusServiceUnavailable, "transfer_unfinished"},
 	{wallet.ErrNoQuorum, http.StatusServiceUnavailable, "no_quorum"},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, "timeout"},
 	{errDisconnected, http.StatusServiceUnavailable, "timeout"},

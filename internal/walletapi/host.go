@@ -13,6 +13,8 @@ import (
 
 const (
 	walletParameter = "wallet"
+	// HostBalancePath is the route of a host's balance, also on the control socket.
+	HostBalancePath = "/v1/host/balance"
 	// walletPrefix precedes the path of each wallet route, so a client changes only its base URL.
 	walletPrefix = "/wallets/{" + walletParameter + "}"
 )
@@ -51,6 +53,7 @@ func listHostRoutes() []route {
 		item.path = walletPrefix + item.path
 		routes = append(routes, item)
 	}
+	routes = append(routes, buildTransferRoute(accessWallet))
 	return append(routes, listClosedAccountRoutes()...)
 }
 
@@ -60,7 +63,8 @@ func listAdministrationRoutes() []route {
 		{http.MethodPost, "/v1/wallets", accessDaemon, nil, false, serveJSON((*call).createWallet)},
 		{http.MethodPost, "/v1" + walletPrefix + "/token", accessDaemon, nil, false, serveJSON((*call).replaceToken)},
 		{http.MethodPost, "/v1" + walletPrefix + "/close", accessDaemon, nil, false, serveJSON((*call).closeAccount)},
-		{http.MethodGet, "/v1/host/balance", accessDaemon, nil, false, serveJSON((*call).getHostBalance)},
+		buildMintRoute(accessDaemon),
+		{http.MethodGet, HostBalancePath, accessDaemon, nil, false, serveJSON((*call).getHostBalance)},
 		{http.MethodGet, "/v1/host/gap", accessDaemon, nil, false, serveJSON((*call).getHostGap)},
 		{http.MethodPost, "/v1/host/gap/acknowledge", accessDaemon, nil, false, serveJSON((*call).acknowledgeHostGap)},
 		{http.MethodPost, resumeTokensPath, accessDaemon, nil, false, serveJSON((*call).resumeTokens)},

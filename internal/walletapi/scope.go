@@ -46,6 +46,7 @@ var routeScopes = map[string]scopeSet{
 
 	"POST " + sendPath:         scopeSend,
 	"GET /v1/payments/{id}":    scopeSend,
+	"POST " + TransferPath:     scopeSend,
 	"POST /v1/cancel":          scopeSend,
 	"POST /v1/rotate":          scopeSend,
 	"POST /v1/gap/acknowledge": scopeSend,

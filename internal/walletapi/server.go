@@ -47,6 +47,8 @@ type Options struct {
 	AllowedHosts []string
 	// ShutdownTimeout is the time that running requests get to finish.
 	ShutdownTimeout time.Duration
+	// MintKeyPath is the file with the fleet's mint key, with which the administrator of a host mints, or empty.
+	MintKeyPath string
 	// Webhook, unless it is nil, gets every event of the log.
 	Webhook *webhook.Sender
 	// Logger receives one record for each request, without its URL, headers or body.
@@ -109,7 +111,7 @@ func (s *service) run(ctx context.Context, listener net.Listener, routes []route
 	}
 	startServer(listener, routes)
 	if s.options.Control != nil {
-		startServer(s.options.Control, listControlRoutes())
+		startServer(s.options.Control, listControlRoutes(s.host != nil))
 	}
 	group.Go(func() error { s.followConfiguration(ctx); return nil })
 	if s.tokens != nil {

@@ -128,6 +128,9 @@ func (d *Database) IsKeyAbsent(number uint32, key string) bool {
 // ListOpenOperations returns, oldest first, the synced operations for which IsOpen is true.
 func (s *Store) ListOpenOperations() ([]*Operation, error) { return s.findOperations(termOpen) }
 
+// ListAddressedSends implements operation.Storage.
+func (s *Store) ListAddressedSends() ([]*Operation, error) { return s.findOperations(termAddressed) }
+
 // FindOperationsByFirstCoin returns, oldest first, the synced operations of kind that
 // start with version. kind is KindSend.
 func (s *Store) FindOperationsByFirstCoin(kind OperationKind, version coin.Version) ([]*Operation, error) {

@@ -9,6 +9,7 @@ import (
 
 // The index terms that take no argument. The first byte of a term is part of the stored format.
 const (
+	termAddressed    = "a"
 	termOpen         = "o"
 	termTemporaryKey = "t"
 	termUnreported   = "u"
@@ -54,6 +55,9 @@ func listTerms(o *Operation) []string {
 func listHeadTerms(o *Operation) (terms []string) {
 	if o.IsOpen() {
 		terms = append(terms, termOpen)
+	}
+	if o.IsAddressed() && o.IsOpen() {
+		terms = append(terms, termAddressed)
 	}
 	if o.IsUnreported() {
 		terms = append(terms, termUnreported)

@@ -3,6 +3,7 @@ package walletstore
 import (
 	"encoding/binary"
 
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 )
@@ -11,12 +12,13 @@ import (
 const (
 	extensionSummaryAmounts = 1 << iota
 	extensionRepayment
+	extensionPeer
 	extensionLimit
 )
 
 func computeExtensionFlags(record *Operation) uint64 {
 	return uint64(encodeFlag(record.SummaryAmounts != nil, extensionSummaryAmounts) |
-		encodeFlag(record.Repayment != nil, extensionRepayment))
+		encodeFlag(record.Repayment != nil, extensionRepayment) | encodeFlag(record.Peer != nil, extensionPeer))
 }
 
 // appendExtension appends flags, the result of computeExtensionFlags, and their fields.
@@ -34,6 +36,10 @@ func appendExtension(buffer []byte, flags uint64, record *Operation) []byte {
 		for _, version := range repayment.ChangeCoins {
 			buffer = appendVersion(buffer, version)
 		}
+	}
+	if peer := record.Peer; flags&extensionPeer != 0 {
+		buffer = binary.AppendUvarint(appendBytes(buffer, []byte(peer.Account)), uint64(peer.Amount))
+		buffer = binary.AppendUvarint(buffer, uint64(peer.RestoreID))
 	}
 	return buffer
 }
@@ -54,6 +60,11 @@ func (d *decoder) readExtension(record *Operation) {
 		d.require(record.Repayment.State < operation.RepaymentStateLimit)
 		for range d.readCount() {
 			record.Repayment.ChangeCoins = append(record.Repayment.ChangeCoins, d.readVersion())
+		}
+	}
+	if flags&extensionPeer != 0 {
+		record.Peer = &operation.Peer{
+			Account: string(d.readBytes()), Amount: int(d.readUint64()), RestoreID: client.RestoreID(d.readUint64()),
 		}
 	}
 }

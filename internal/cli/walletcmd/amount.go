@@ -22,6 +22,11 @@ func parseAmount(command *cobra.Command, w *wallet.Wallet, name, text string) (i
 	if unit == (fleet.Unit{}) && strings.Contains(text, ".") {
 		unit = w.UpdateFleet(command.Context()).GetUnit() // A succession may have given the fleet a unit.
 	}
+	return parseUnitAmount(command, unit, name, text)
+}
+
+// parseUnitAmount is parseAmount in unit.
+func parseUnitAmount(command *cobra.Command, unit fleet.Unit, name, text string) (int, error) {
 	amount, err := unit.ParseAmount(text)
 	if err != nil {
 		return 0, buildUsageError("%s: %w", name, err)

@@ -32,7 +32,8 @@ func NewCommand() *cobra.Command {
 	addSection(group, "Setup and backup:", newInitCommand(), newPassphraseCommand(), newBackupCommand(), newRestoreCommand(), newExportCommand())
 	addSection(group, "After a restore or a move:",
 		newGapCommand(), newAcknowledgeGapCommand(), newConfirmMoveCommand())
-	addSection(group, "Applications:", newServeCommand(), newMoveToDatabaseCommand(), newCloseAccountCommand())
+	addSection(group, "Applications:",
+		newServeCommand(), newTransferCommand(), newMoveToDatabaseCommand(), newCloseAccountCommand())
 	addClosedAccountFlags(group)
 	return group
 }

@@ -31,9 +31,15 @@ If the command is killed or lacks a quorum, the same command line finishes that 
 			"  lodestone mint 50.00 --denomination 0.50 --key fleet/mint-key.toml --dir shop",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE:              runWithWallet(runMint),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed(accountFlag) {
+				return mapErrors(runAccountMint)(command, arguments)
+			}
+			return runWithWallet(runMint)(command, arguments)
+		},
 	}
 	addWalletFlags(command)
+	command.Flags().String(accountFlag, "", "mint in the account `ID` of the host in --dir, also while it is served")
 	command.Flags().String(keyFlag, "", "private mint key `file` (required)")
 	_ = command.MarkFlagRequired(keyFlag) // It fails only for an unknown flag.
 	command.Flags().String(denominationFlag, "", "create only coins worth this `amount`")

@@ -39,6 +39,8 @@ var exitCodes = []struct {
 	{wallet.ErrOtherGap, cli.ExitUsage},
 	{wallet.ErrRestoredCoins, cli.ExitRestoredCoins},
 	{wallet.ErrKeyReused, cli.ExitUsage},
+	{wallet.ErrTransferUnfinished, cli.ExitNoQuorum},
+	{wallet.ErrTransferReturned, cli.ExitSpent},
 	{wallet.ErrNoQuorum, cli.ExitNoQuorum},
 	{context.DeadlineExceeded, cli.ExitNoQuorum},
 	{wallet.ErrSpent, cli.ExitSpent},

@@ -13,6 +13,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/wallet"
@@ -37,7 +38,7 @@ func newServeCommand() *cobra.Command {
 		Short: "Serve the wallet over HTTP and repair it in the background",
 		Long: `Serve the wallet's JSON API until SIGINT or SIGTERM. Meanwhile finish pending
 transfers, notice claimed payments and repair fractured coins. The wallet stays
-locked, so of the other commands only 'backup' and 'events' work.
+locked, so of the other commands only 'backup', 'events', 'transfer' and 'mint --account' work.
 
 Each request needs the header 'Authorization: Bearer TOKEN', with the token from
 the token file. GET /openapi.yaml describes the routes.
@@ -83,6 +84,8 @@ its own directory, one serves and the others stand by. GET /readyz shows which.`
 		usage := "`file` with a bearer token that has only the scope " + scope + ", created if missing"
 		command.Flags().StringVar(path, scope+"-token-file", "", usage)
 	}
+	command.Flags().StringVar(&flags.options.MintKeyPath, "mint-key", "",
+		"private mint key `file`, with which the administrator's token can mint in a host's wallets")
 	addWebhookFlags(command)
 	addDatabaseFlags(command)
 	command.Flags().Duration(databaseLeaseFlag, wallet.DefaultLease,
@@ -160,6 +163,11 @@ func (f *serveFlags) listen(command *cobra.Command) (listener net.Listener, err 
 	f.options.Credentials, err = walletapi.LoadCredentials(f.files)
 	if err := cmp.Or(err, assignNewFiles()); err != nil {
 		return nil, err
+	}
+	if f.options.MintKeyPath != "" {
+		if _, err := fleet.LoadMintKey(f.options.MintKeyPath); err != nil {
+			return nil, err
+		}
 	}
 	f.options.Webhook, err = createWebhookSender(command)
 	if err != nil {

@@ -26,6 +26,8 @@ type Storage interface {
 	ListUnkeyedOperations(kind Kind, digest []byte) ([]*Record, error)
 	// ListOpenOperations returns the operations for which IsOpen is true.
 	ListOpenOperations() ([]*Record, error)
+	// ListAddressedSends returns the operations with an open coin for which IsAddressed is true.
+	ListAddressedSends() ([]*Record, error)
 	// ListUnreportedOperations returns the operations for which IsUnreported is true.
 	ListUnreportedOperations() ([]*Record, error)
 	// ListOperations yields, with isAscending, the operations after the ID cursor.
@@ -36,9 +38,10 @@ type Storage interface {
 
 // Machine runs the requests of one wallet. It is safe for concurrent use.
 type Machine struct {
-	client  *client.Client
-	storage Storage
-	keys    keyLocks
+	client    *client.Client
+	storage   Storage
+	keys      keyLocks
+	addressed addressedSends
 	// selectionMutex makes choosing held coins and starting their operation one step.
 	selectionMutex sync.Mutex
 	// starting is the operation that the next intents or sent coins belong to. The client's lock guards it.
@@ -70,6 +73,9 @@ func (m *Machine) Append(entries []client.Entry, done func(error)) {
 	if m.replacedID != 0 && slices.ContainsFunc(entries, isStartEntry) {
 		change.addReplacements(m.replacedID)
 		m.replacedID = 0
+	}
+	if change.Started != nil && change.Started.IsAddressed() {
+		done = m.addressed.trackUntilSynced(change.Started, done)
 	}
 	m.storage.Commit([]Change{change}, done)
 }

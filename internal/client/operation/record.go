@@ -112,6 +112,8 @@ type Record struct {
 	RestoreID client.RestoreID
 	// Repayment is nil except in an all-or-nothing receive, and in the send of its change or refund.
 	Repayment *Repayment
+	// Peer is nil except in a transfer between two accounts of a host.
+	Peer *Peer
 	// SummaryAmounts is the result of SumAmounts if Coins is truncated and any coin is worth more than 1, or nil.
 	SummaryAmounts *[StatusLimit]int
 	// isChanged means that the record is in the next batch of a Tracker.

@@ -42,6 +42,8 @@ type Request struct {
 	// is at most the value of Offers, it otherwise pays back the rest as change.
 	IsAllOrNothing bool
 	Price          int
+	// Peer is set only by a host, in the steps of a transfer between its accounts.
+	Peer *Peer
 	// IDs names the coins of a send, cancel or rotate. Without IDs and
 	// PaymentID, a cancel takes every sent coin, and a rotate every owned one.
 	IDs []coin.ID
@@ -56,7 +58,7 @@ type Request struct {
 
 // buildRecord returns the operation that r stores unless it is a repeat. ids is r.IDs, ascending and distinct.
 func (r *Request) buildRecord(ids []coin.ID) *Record {
-	record := &Record{Kind: r.Kind, Time: r.Time, Key: r.Key, ReportState: r.getReportState()}
+	record := &Record{Kind: r.Kind, Time: r.Time, Key: r.Key, Peer: r.Peer, ReportState: r.getReportState()}
 	parameters, size := r.Payment, DigestSize
 	switch {
 	case r.Kind == KindSend && record.IsUnreported():
@@ -75,6 +77,9 @@ func (r *Request) buildRecord(ids []coin.ID) *Record {
 	digest := sha256.Sum256(parameters)
 	if r.MaxAmount != 0 || r.Denomination != 0 || r.IsAllOrNothing {
 		digest = sha256.Sum256(fmt.Append(digest[:], r.MaxAmount, r.Denomination, r.IsAllOrNothing, r.Price))
+	}
+	if r.Peer != nil {
+		digest = sha256.Sum256(append(digest[:], r.Peer.Account...))
 	}
 	record.RequestDigest = digest[:size]
 	return record

@@ -49,6 +49,9 @@ func (c *Call) planPaymentCancel() ([]Coin, error) {
 	if err != nil {
 		return nil, err
 	}
+	if send.IsAddressed() && c.request.Peer == nil {
+		return nil, buildAddressedError(fmt.Sprintf("payment %d", send.ID))
+	}
 	for _, version := range send.ListOpenVersions() {
 		if holding, _ := c.machine.client.GetHolding(version.Coin); holding.Version != version {
 			departed = append(departed, version)
@@ -86,6 +89,8 @@ func (c *Call) planSelection() (coins []Coin, err error) {
 	versions, err := m.selectCoins(remainingIDs, state, true)
 	if err == nil && state == client.StateOwned {
 		versions, err = m.client.SelectRotation(versions, len(c.ids) > 0, c.request.TakesRestored)
+	} else if err == nil {
+		versions, err = c.omitAddressedCoins(versions)
 	}
 	for _, version := range versions {
 		if !isCovered[version.Coin] {

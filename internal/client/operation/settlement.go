@@ -78,7 +78,7 @@ func (c *Call) settleReceive(id uint64, next step) State {
 		state, sent, released := planSettlement(locked, receive)
 		change := Change{ID: id, Settlement: state}
 		if len(sent) > 0 {
-			change.Started = &Record{Kind: KindSend, Time: c.request.Time}
+			change.Started = &Record{Kind: KindSend, Time: c.request.Time, Peer: receive.Peer}
 			change.Started.Repayment = &Repayment{State: state, LinkedID: id}
 		}
 		m.settlement = &change

@@ -125,6 +125,11 @@ func (r *operationRun) ListOpenOperations() ([]*operation.Record, error) {
 	return r.selectSynced((*operation.Record).IsOpen)
 }
 
+// ListAddressedSends implements operation.Storage.
+func (r *operationRun) ListAddressedSends() ([]*operation.Record, error) {
+	return r.selectSynced(func(record *operation.Record) bool { return record.IsAddressed() && record.IsOpen() })
+}
+
 // ListUnreportedOperations implements operation.Storage.
 func (r *operationRun) ListUnreportedOperations() ([]*operation.Record, error) {
 	return r.selectSynced((*operation.Record).IsUnreported)

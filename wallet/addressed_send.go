@@ -1,0 +1,159 @@
+package wallet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"example.com/lodestone/internal/client/claim"
+	"example.com/lodestone/internal/client/operation"
+)
+
+// backgroundDeliveryTimeout bounds the wait for the servers. A receive or cancel is stored before it, and continues.
+const backgroundDeliveryTimeout = time.Second
+
+// finishTransfer delivers the addressed send id, and then its change or refund. It returns the payee's receive.
+func (w *Wallet) finishTransfer(ctx context.Context, id uint64) (TransferResult, error) {
+	payee, received, err := w.deliverSend(ctx, id)
+	if err != nil {
+		return received, err
+	}
+	if repayment := cmp.Or(received.Change, received.Refund); repayment != nil {
+		_, returned, err := payee.deliverSend(ctx, uint64(repayment.ID))
+		// After a restore, the payer may have got the same coins from a send with another ID.
+		if err == nil && returned.Saved+returned.AlreadyReceived < repayment.Amount {
+			err = explainLoss(returned, "the payee has paid back")
+		}
+		if err != nil {
+			return received, err
+		}
+	}
+	switch err := cmp.Or(w.store.Sync(), payee.store.Sync(), received.Err()); {
+	case err == nil || received.Pending > 0 || errors.Is(err, ErrStorage) || errors.Is(err, ErrClosed):
+		return received, err
+	case received.Kept == 0 && received.Uncertain+received.AlreadyReceived == 0 && !w.mayHaveForgotten(id, payee):
+		return received, fmt.Errorf("%w, except for coins that a copy of the payer has spent: %s", ErrTransferReturned,
+			received.findCoinError().Error())
+	default:
+		return received, explainLoss(received, "the payer has sent")
+	}
+}
+
+// mayHaveForgotten reports whether payee has had a gap since the send id, which its lost state may have received.
+func (w *Wallet) mayHaveForgotten(id uint64, payee *Wallet) bool {
+	send, err := w.operations.FindSend(id)
+	return err != nil || send.Peer.RestoreID != payee.Gap().RestoreID
+}
+
+// explainLoss returns the error for a receive of a transfer that lacks coins.
+func explainLoss(received TransferResult, subject string) error {
+	if received.Pending > 0 {
+		return received.Err()
+	}
+	return fmt.Errorf("%w: a copy or an earlier state of the host has moved coins that %s (%s); "+
+		"compare the two accounts' histories", ErrOutcomeUnknown, subject, received.Err().Error())
+}
+
+// deliverSend receives the addressed send id in its peer, or else takes it back and returns [ErrTransferReturned].
+// Each step is stored under the send's derived key, so any call continues where a crash has ended another.
+func (w *Wallet) deliverSend(ctx context.Context, id uint64) (peer *Wallet, received TransferResult, err error) {
+	key := operation.BuildPeerKey(w.ID(), id)
+	// The lock excludes a receive while a cancel is decided.
+	release, err := w.host.deliveryLocks.acquire(ctx, key)
+	if err != nil {
+		return nil, received, err
+	}
+	defer release()
+	send, err := w.operations.FindSend(id)
+	if err != nil {
+		return nil, received, err
+	}
+	if _, err := w.OperationByKey(key); !errors.Is(err, ErrNotFound) {
+		return nil, received, cmp.Or(err, w.takeBackSend(ctx, send, "the payee refused it"))
+	}
+	peer, err = w.host.findPeer(send.Peer.Account)
+	if err != nil {
+		return nil, received, err
+	}
+	received, err = peer.runReceive(ctx, ReceiveRequest{
+		Payment: w.derivePayment(send.Coins), Amount: send.Peer.Amount, IdempotencyKey: key, RestoreID: send.Peer.RestoreID,
+	}, &operation.Peer{Account: w.ID()})
+	if send.Repayment == nil && isRefusal(err) && peer.lacksKey(key) {
+		return nil, received, w.takeBackSend(ctx, send, err.Error())
+	}
+	if err == nil && received.Saved == received.SumAmount() {
+		w.client.RecordClaims(send.ListOpenVersions())
+	}
+	return peer, received, err
+}
+
+// findPeer returns the wallet id, or the result of [Host.ClosedAccount], which still takes its change and refunds.
+func (h *Host) findPeer(id string) (*Wallet, error) {
+	peer, err := h.Wallet(id)
+	if errors.Is(err, ErrAccountClosed) {
+		return h.ClosedAccount(id)
+	}
+	return peer, err
+}
+
+// isRefusal reports whether err means that the payee does not accept a payment that it has not stored.
+func isRefusal(err error) bool {
+	return slices.ContainsFunc([]error{ErrAccountClosed, ErrNoChange, ErrTooLarge}, func(refusal error) bool {
+		return errors.Is(err, refusal)
+	})
+}
+
+// lacksKey reports whether w certainly has no operation with key.
+func (w *Wallet) lacksKey(key string) bool {
+	if w.store.Sync() != nil {
+		return false
+	}
+	_, err := w.OperationByKey(key)
+	return errors.Is(err, ErrNotFound)
+}
+
+// takeBackSend cancels the addressed send, which its peer has refused for reason. It never returns nil.
+func (w *Wallet) takeBackSend(ctx context.Context, send *operation.Record, reason string) error {
+	c := call{wallet: w, coinCount: len(send.Coins)}
+	result, err := c.runTransfer(ctx, operation.Request{
+		Kind: operation.KindCancel, PaymentID: send.ID, Key: operation.BuildPeerKey(w.ID(), send.ID),
+		Peer: &operation.Peer{Account: send.Peer.Account},
+	}, nil)
+	switch {
+	case err != nil:
+		return err
+	case result.Saved+result.AlreadyReceived < result.SumAmount():
+		return explainLoss(result, "the payer has sent")
+	default:
+		return fmt.Errorf("%w: %s; the payer has every coin back; use a new key to try again", ErrTransferReturned, reason)
+	}
+}
+
+// deliverOpenSends continues the addressed sends that no call has finished, and reports whether there were any.
+// The caller repeats it later, so an error that a repeat can cure needs no handling.
+func (w *Wallet) deliverOpenSends(ctx context.Context) (hasAny bool) {
+	if w.client.CountClaimableCoins(claim.KindSent) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, backgroundDeliveryTimeout)
+	defer cancel()
+	sends, listErr := w.store.ListAddressedSends()
+	for _, send := range sends {
+		_, _, err := w.deliverSend(ctx, send.ID)
+		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrNotExist) || errors.Is(err, ErrCorrupt) {
+			slog.Warn("a transfer between accounts waits for the operator", "wallet", w.ID(), "id", send.ID, "error", err)
+		}
+	}
+	return len(sends) > 0 || listErr != nil
+}
+
+// deliverPayoutSends is the claim watcher's part for a result of [Host.ClosedAccount], which that watcher skips.
+func (w *Wallet) deliverPayoutSends() {
+	for w.deliverOpenSends(context.Background()) && w.host.isRunningNow() {
+		time.Sleep(claim.MinDelay)
+	}
+}
