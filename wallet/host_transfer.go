@@ -66,7 +66,9 @@ func (h *Host) Transfer(ctx context.Context, request TransferRequest) (AccountTr
 
 // explainStoredTransfer replaces each error that a caller could take for a final refusal.
 func explainStoredTransfer(err error) error {
-	for _, kept := range []error{ErrTransferReturned, ErrOutcomeUnknown, ErrStorage, ErrClosed, context.Canceled} {
+	for _, kept := range []error{
+		ErrTransferReturned, ErrOutcomeUnknown, ErrStorage, ErrUnavailable, ErrClosed, context.Canceled,
+	} {
 		if errors.Is(err, kept) {
 			return err
 		}

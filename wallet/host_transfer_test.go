@@ -19,14 +19,14 @@ import (
 func createAccount(t *testing.T, host *wallet.Host, id string, values ...int) *wallet.Wallet {
 	w := must(host.CreateWallet(t.Context(), id))
 	for _, value := range values {
-		request := wallet.MintRequest{KeyPath: valuedFleet().GetMintKeyPath(), Amount: value, Denomination: value}
+		request := wallet.MintRequest{KeyPath: getDollarFleet().GetMintKeyPath(), Amount: value, Denomination: value}
 		requireError(t, must(w.Mint(t.Context(), request)).Err(), nil)
 	}
 	return w
 }
 
-func createValuedHost(t *testing.T) *wallet.Host {
-	host := must(wallet.CreateHost(t.Context(), createDirectory(), valuedFleet().Description, wallet.Options{}))
+func createDollarHost(t *testing.T) *wallet.Host {
+	host := must(wallet.CreateHost(t.Context(), createDirectory(), getDollarFleet().Description, wallet.Options{}))
 	t.Cleanup(func() { _ = host.Close() })
 	return host
 }
@@ -62,7 +62,7 @@ func requireTransferError(t *testing.T, host *wallet.Host, request wallet.Transf
 func crashDuringTransfer(t *testing.T, funder *wallet.Wallet, request wallet.TransferRequest, crashNumber int,
 ) (host *wallet.Host, operationCount int) {
 	fileSystem := memfs.New()
-	open := must(wallet.CreateHostIn(t.Context(), fileSystem, createDirectory(), valuedFleet().Description))
+	open := must(wallet.CreateHostIn(t.Context(), fileSystem, createDirectory(), getDollarFleet().Description))
 	host = must(open())
 	for id, amount := range map[string]int{request.From: 1500, request.To: 250} {
 		receivePayment(t, must(host.CreateWallet(t.Context(), id)), sendCoins(t, funder, amount).Payment)
@@ -84,9 +84,9 @@ func crashDuringTransfer(t *testing.T, funder *wallet.Wallet, request wallet.Tra
 // The payer needs change, so its transfer has every commit that a successful one can have.
 func TestTransferIsWholeOrAbsentAfterACrashAtEveryWrite(t *testing.T) {
 	const maxOperationCount = 150
-	funder, request := createAccount(t, createValuedHost(t), "funder"), buildTransfer("payer", "payee", 1250)
+	funder, request := createAccount(t, createDollarHost(t), "funder"), buildTransfer("payer", "payee", 1250)
 	for _, value := range []int{1000, 500, 200, 50} {
-		mint := wallet.MintRequest{KeyPath: valuedFleet().GetMintKeyPath(), Amount: value * maxOperationCount, Denomination: value}
+		mint := wallet.MintRequest{KeyPath: getDollarFleet().GetMintKeyPath(), Amount: value * maxOperationCount, Denomination: value}
 		requireError(t, must(funder.Mint(t.Context(), mint)).Err(), nil)
 	}
 	first, operationCount := crashDuringTransfer(t, funder, request, 0)
@@ -123,7 +123,7 @@ func requireWholeRepeat(t *testing.T, host *wallet.Host, request wallet.Transfer
 }
 
 func TestConcurrentTransfersWithOneKeyPayOnce(t *testing.T) {
-	host := createValuedHost(t)
+	host := createDollarHost(t)
 	alice, bob := createAccount(t, host, "alice", 500, 500, 500), createAccount(t, host, "bob")
 	results := make([]wallet.AccountTransfer, 8)
 	var calls sync.WaitGroup
@@ -148,7 +148,7 @@ func TestConcurrentTransfersWithOneKeyPayOnce(t *testing.T) {
 }
 
 func TestRefusedTransferLeavesItsKeyFree(t *testing.T) {
-	host := createValuedHost(t)
+	host := createDollarHost(t)
 	createAccount(t, host, "alice", 500)
 	createAccount(t, host, "bob")
 	createAccount(t, host, "closed")
@@ -166,7 +166,7 @@ func TestRefusedTransferLeavesItsKeyFree(t *testing.T) {
 }
 
 func TestNoCallerCanTakeTheCoinsOfAStoredTransfer(t *testing.T) {
-	host := createValuedHost(t)
+	host := createDollarHost(t)
 	alice := createAccount(t, host, "alice", 500, 200)
 	createAccount(t, host, "bob")
 	id := must(host.StoreTransfer(t.Context(), buildTransfer("alice", "bob", 500)))
@@ -184,7 +184,7 @@ func TestNoCallerCanTakeTheCoinsOfAStoredTransfer(t *testing.T) {
 
 func TestCancelSkipsATransferThatIsNotSyncedYet(t *testing.T) {
 	fileSystem := memfs.New()
-	host := must(must(wallet.CreateHostIn(t.Context(), fileSystem, createDirectory(), valuedFleet().Description))())
+	host := must(must(wallet.CreateHostIn(t.Context(), fileSystem, createDirectory(), getDollarFleet().Description))())
 	defer host.Close()
 	alice := createAccount(t, host, "alice", 1)
 	coins, released := must(alice.Coins(wallet.CoinQuery{})).Coins, make(chan struct{})
@@ -197,7 +197,7 @@ func TestCancelSkipsATransferThatIsNotSyncedYet(t *testing.T) {
 }
 
 func TestTransferThatThePayeeRefusesLaterIsReturned(t *testing.T) {
-	host := createValuedHost(t)
+	host := createDollarHost(t)
 	for payee, refuse := range map[string]func(*wallet.Wallet) error{
 		"closing": func(*wallet.Wallet) error {
 			return host.CloseAccount("closing", wallet.CloseAccountOptions{AllowCoins: true})
@@ -220,7 +220,7 @@ func TestTransferThatThePayeeRefusesLaterIsReturned(t *testing.T) {
 }
 
 func TestClosedPayerStillGetsItsChange(t *testing.T) {
-	host := createValuedHost(t)
+	host := createDollarHost(t)
 	createAccount(t, host, "alice", 500)
 	createAccount(t, host, "bob", 100)
 	must(host.StoreTransfer(t.Context(), buildTransfer("alice", "bob", 400)))
@@ -230,21 +230,21 @@ func TestClosedPayerStillGetsItsChange(t *testing.T) {
 }
 
 func TestTransferOfACoinThatACopyHasSpentIsReturned(t *testing.T) {
-	host := createValuedHost(t)
+	host := createDollarHost(t)
 	alice := createAccount(t, host, "alice", 500, 200)
 	createAccount(t, host, "bob")
 	directory := createDirectory()
 	must(wallet.Restore(t.Context(), directory, must(alice.ExportAccount()), wallet.RestoreOptions{}))
 	export := rotateRestoredCoins(t, openTestWallet(t, directory).Wallet)
 	requireEqual(t, "amount of the copy", export.Balance().Owned, 700)
-	must(alice.Mint(t.Context(), wallet.MintRequest{KeyPath: valuedFleet().GetMintKeyPath(), Amount: 50, Denomination: 50}))
+	must(alice.Mint(t.Context(), wallet.MintRequest{KeyPath: getDollarFleet().GetMintKeyPath(), Amount: 50, Denomination: 50}))
 	requireTransferError(t, host, buildTransfer("alice", "bob", 750), wallet.ErrTransferReturned)
 	requireEqual(t, "balance of the payee", formatBalances(host, "bob"), "0")
 	requireEqual(t, "owned amount of the payer", alice.Balance().Owned, 50)
 }
 
 func TestTransferFollowsTheRuleForKeysAfterAGap(t *testing.T) {
-	host := createValuedHost(t)
+	host := createDollarHost(t)
 	createAccount(t, host, "alice", 500)
 	createAccount(t, host, "bob")
 	createAccount(t, host, "carol", 500)

@@ -40,7 +40,7 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(directory)
 	localFleet = must(localfleet.Create(filepath.Join(directory, "fleet"), localfleet.Options{}))
 	defer localFleet.Close()
-	defer func() { stopValuedFleet() }()
+	defer func() { stopDollarFleet() }()
 	must(0, testenv.CollectRaceReports(func() {
 		startServers()
 		m.Run()

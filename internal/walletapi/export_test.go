@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"path"
 	"slices"
 	"strings"
 )
@@ -10,12 +11,14 @@ var Description = description
 
 // ListOperations returns "METHOD PATH PARAMETER..." for each route, with its query parameters and headers.
 func ListOperations() (operations []string) {
-	for _, route := range slices.Concat(listWalletRoutes(), listDaemonRoutes(), listAdministrationRoutes()) {
+	transfer := buildTransferRoute(accessWallet)
+	transfer.path = TransferPath
+	for _, route := range slices.Concat(listWalletRoutes(), listDaemonRoutes(), listAdministrationRoutes(), []route{transfer}) {
 		fields := []string{route.method, route.path}
 		if route.requiresKey {
 			fields = append(fields, keyHeader)
 		}
-		if route.path == "/v1/send" || route.path == "/v1/receive" {
+		if slices.Contains([]string{"send", "receive", "transfer", "mint"}, path.Base(route.path)) {
 			fields = append(fields, restoreIDHeader)
 		}
 		operations = append(operations, strings.Join(append(fields, route.queryParameters...), " "))

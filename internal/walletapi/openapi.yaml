@@ -130,6 +130,32 @@ paths:
         "200": {$ref: "#/components/responses/Payment"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/transfer:
+    description: Only for an open account of a host.
+    servers: [{url: "http://127.0.0.1:7480/wallets/{wallet}", variables: {wallet: {default: alice}}}]
+    post:
+      operationId: transferAmount
+      summary: Move an amount to another account of the host, whole or not at all
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RestoreID"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [to, amount]
+              properties:
+                to: {$ref: "#/components/schemas/WalletID"}
+                amount: {$ref: "#/components/schemas/PositiveAmount"}
+      responses:
+        "200":
+          description: The payee has saved the amount, and the payer any change.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AccountTransfer"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/preview:
     post:
       operationId: previewPayment
@@ -345,6 +371,31 @@ paths:
         "200":
           description: The account is closed.
           content: {application/json: {schema: {type: object, required: [id], properties: {id: {$ref: "#/components/schemas/WalletID"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/wallets/{wallet}/mint:
+    description: Only on a host with --mint-key, for the administrator.
+    servers: [{url: "http://127.0.0.1:7480"}]
+    post:
+      operationId: mintCoins
+      summary: Create coins in a wallet
+      parameters:
+        - {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/WalletID"}}
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/RestoreID"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [amount]
+              properties:
+                amount: {$ref: "#/components/schemas/PositiveAmount"}
+                denomination: {type: integer, minimum: 1, description: The value of each coin. Without it the coins are a mix.}
+      responses:
+        "200": {$ref: "#/components/responses/Transfer"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/host/balance:
@@ -713,7 +764,8 @@ components:
         idempotency_key: {type: string}
         amount: {$ref: "#/components/schemas/Count"}
         distinct_coins: {type: integer, minimum: 0, description: "The number of coins. `amount`, and its earlier name `coin_count`, is their value."}
-        price: {type: integer, minimum: 1, description: The `amount` parameter of a receive.}
+        price: {type: integer, minimum: 1, description: "The `amount` parameter of a receive, or the `amount` of a transfer."}
+        peer: {type: string, description: The other account of an operation that belongs to a transfer inside a host.}
         is_unsettled: {type: boolean, description: The receive may still pay change or a refund.}
         is_withheld: {type: boolean, description: As in a TransferResult.}
         purpose: {type: string, enum: [change, refund], description: "Set in a receive that has paid something back, which has `repayment_id`, and in that send, which has `receive_id`."}
@@ -773,6 +825,17 @@ components:
       properties:
         id: {$ref: "#/components/schemas/CoinID"}
         outcome: {type: string, enum: [saved, already_received, pending, taken, invalid, uncertain]}
+    AccountTransfer:
+      type: object
+      description: "`id` is the send in the payer's history, and `receive_id` the receive in the payee's. `change` went to the payee and back."
+      required: [id, receive_id, amount]
+      properties:
+        id: {$ref: "#/components/schemas/OperationID"}
+        receive_id: {$ref: "#/components/schemas/OperationID"}
+        amount: {$ref: "#/components/schemas/PositiveAmount"}
+        change: {$ref: "#/components/schemas/PositiveAmount"}
+        is_repeat: {type: boolean}
+        unit: {$ref: "#/components/schemas/Unit"}
     TransferResult:
       type: object
       description: Only saved coins are new money. `id` is absent if the request stored no operation.
@@ -910,6 +973,8 @@ components:
             - insufficient_coins
             - no_exact_coins
             - no_change
+            - transfer_returned
+            - transfer_unfinished
             - restored_coins
             - other_gap
             - not_owned

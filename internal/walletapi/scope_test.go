@@ -42,7 +42,7 @@ func TestEachScopeOpensExactlyItsRoutes(t *testing.T) {
 	for scope, expected := range map[string][]string{
 		"read":    {"/balance", "/coins", "/history", "/history/{id}", "/lookup", "/events", "/check", "/repair"},
 		"receive": {"/preview", "/receive"},
-		"send":    {"/send", "/payments/{id}", "/cancel", "/rotate", "/gap/acknowledge"},
+		"send":    {"/send", "/payments/{id}", "/transfer", "/cancel", "/rotate", "/gap/acknowledge"},
 	} {
 		own, daemon := h.issueScopedToken("alice", `"`+scope+`"`), strings.TrimSpace(string(readFile(t, h.directory+"/"+scope)))
 		requireSameElements(t, h.listOpenRoutes(own, "/wallets/alice"), slices.Concat(expected, shared))

@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,8 +44,9 @@ func (c *call) transferCoins() (result wallet.AccountTransfer, err error) {
 	if err := c.loadWallet(true); err != nil {
 		return result, err
 	}
-	send := wallet.SendRequest{Amount: body.Amount, MaxAmount: wallet.MaxAmount, IdempotencyKey: c.getKey()}
-	if err := c.reservePayment(c.countPaymentCoins(send)); err != nil {
+	coinCount := c.wallet.CountPaymentCoins(wallet.SendRequest{Amount: body.Amount, MaxAmount: wallet.MaxAmount})
+	stored, _ := c.wallet.FindOperation(c.getKey()) // The transfer reports a failed read.
+	if err := c.reservePayment(cmp.Or(stored.DistinctCoins, coinCount)); err != nil {
 		return result, err
 	}
 	return callWithTimeout(c, func(ctx context.Context, request wallet.TransferRequest) (wallet.AccountTransfer, error) {

@@ -54,7 +54,7 @@
 //     in flight; the varint of the last logged restore ID; and the last logged recovery of each server that has one.
 //
 // The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
-// while it has an open coin or is unsettled;
+// while it has an open coin or is unsettled; "a" while it is an open send with a peer;
 // "u" while its report state is not 0; "r", the kind byte and the request digest while it
 // has "u" or is an open transfer without a key; for a send, "c", the kind byte and the ID and generation varints
 // of its first coin; and for each coin of a receive, cancel or restore, "v" and the varints of ID / 64 and the spent generation.
@@ -94,9 +94,10 @@
 //     set varint, coin count varint; for each coin: ID varint, generation varint, status byte; claim time in ms or 0,
 //     varint; balance change as a varint of its 64-bit two's complement; if 64 is added to the kind byte, the value of the
 //     uncertain coins as a varint; if 16 is added, the restore ID at the start of a mint as a varint; if 32 is added, an
-//     extension: a flags varint, then with flag 1 a summary's value for each status, as varints; and with flag 2 a
+//     extension: a flags varint, then with flag 1 a summary's value for each status, as varints; with flag 2 a
 //     repayment: state byte (0 due, 1 none, 2 change, 3 refund, 4 withheld), and varints of the price, the linked
-//     operation's ID, the count of the change's coins, and the ID and generation of each
+//     operation's ID, the count of the change's coins, and the ID and generation of each; and with flag 4 a peer:
+//     its account's ID as bytes, and varints of the amount that it keeps and of its restore ID
 //
 //   - 5 (Wallet): ID bytes, empty outside a host; seed, 32 bytes; flags byte: 1 its coins have labels, 2 its account
 //     is closed

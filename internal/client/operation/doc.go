@@ -24,5 +24,11 @@
 // is decided, one write settles it: that stores the send of its change or refund, and ends the reservations.
 // The receive's call does that, or a repeat, a resume or [Machine.StartSettlement].
 //
+// # Transfers between accounts
+//
+// A send with a [Peer] is stored atomically with its key, and is the promise that its host receives it in that account,
+// or else cancels it. Both use one key that derives from the send's ID, so a repeat continues them. No caller's
+// cancel takes its coins. The receive is all or nothing, and its change or refund is such a send in turn.
+//
 // A [Tracker] derives the records from the client's entries. The Storage writes each [Batch] that it returns.
 package operation

@@ -351,10 +351,10 @@ class ApiTest(unittest.TestCase):
         self.require_success(payee.post("/v1/receive?timeout_ms=100000", payment))
         self.wait_until(lambda: '"msg":"fleet file reloaded"' in payee.log_path.read_text())
 
-    def start_host(self, *wallet_ids):
+    def start_host(self, *wallet_ids, arguments=()):
         directory = self.create_directory() + "/host"
         run_lodestone("wallet", "init", "--hosted", "--dir", directory, "--fleet", f"{FLEET}/fleet.toml")
-        host = Daemon(directory)
+        host = Daemon(directory, *arguments)
         self.addCleanup(host.kill)
         return host, *(host.select_wallet(name, self.require_success(host.post("/v1/wallets", {"id": name}))["token"]) for name in wallet_ids)
 
@@ -502,6 +502,32 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(self.get_balance(phone)["owned"], 3)
         operations = self.require_success(closed.get("/v1/history"))["operations"]
         self.assertEqual([item["kind"] for item in operations if item["kind"] != "repair"], ["send", "send", "receive"])
+
+    def test_administrator_mints_and_accounts_transfer(self) -> None:
+        key_path = f"{FLEET}/mint-key.toml"
+        host, alice, bob = self.start_host("alice", "bob", arguments=("--mint-key", key_path))
+        minted = self.require_success(host.post("/v1/wallets/alice/mint", {"amount": 5}, "float"))
+        self.assertEqual(self.require_success(host.post("/v1/wallets/alice/mint", {"amount": 5}, "float")), {**minted, "is_repeat": True})
+        self.require_error(host.post("/v1/wallets/alice/mint", {"amount": 5, "key": "AAAA"}), 400, "invalid_request", "--mint-key")
+        self.require_error(host.post("/v1/wallets/carol/mint", {"amount": 5}), 404, "not_found")
+        self.require_error(self.start_host("alice")[0].post("/v1/wallets/alice/mint", {"amount": 5}), 400, "invalid_request", "no mint key")
+        moved = self.require_success(alice.post("/v1/transfer", {"to": "bob", "amount": 3}, "invoice"))
+        self.assertEqual(self.require_success(bob.get(f"/v1/history/{moved['receive_id']}"))["peer"], "alice")
+        self.require_error(alice.get(f"/v1/payments/{moved['id']}"), 404, "not_found")
+        for body, status, code in [
+            ({"to": "carol", "amount": 1}, 404, "not_found"),
+            ({"to": "bob", "amount": 3}, 409, "insufficient_coins"),
+            ({"to": "bob", "amount": -1}, 400, "invalid_request"),
+            ({"amount": 1}, 400, "invalid_request"),
+        ]:
+            self.require_error(alice.post("/v1/transfer", body), status, code)
+        common = "--dir", host.directory, "--yes", "--idempotency-key"
+        self.assertEqual(run_lodestone("wallet", "transfer", 3, "--from", "alice", "--to", "bob", *common, "invoice"), {**moved, "is_repeat": True})
+        self.assertEqual(run_lodestone("mint", 4, "--account", "bob", "--key", key_path, *common, "float")["saved"], 4)
+        with self.assertRaises(subprocess.CalledProcessError) as failure:
+            run_lodestone("wallet", "transfer", 3, "--from", "alice", "--to", "bob", *common, "too-much")
+        self.assertEqual(failure.exception.returncode, 10)
+        self.assertEqual([(self.get_balance(wallet)["owned"], self.get_balance(wallet)["sent"]) for wallet in (alice, bob)], [(2, 0), (7, 0)])
 
     def test_event_log_is_followed_by_long_polling(self) -> None:
         host, alice = self.start_host("alice")
