@@ -32,10 +32,14 @@ func (w *Wallet) finishTransfer(ctx context.Context, id uint64) (TransferResult,
 			return received, err
 		}
 	}
-	switch err := cmp.Or(w.store.Sync(), payee.store.Sync(), received.Err()); {
-	case err == nil || received.Pending > 0 || errors.Is(err, ErrStorage) || errors.Is(err, ErrClosed):
+	// The histories then show the claims.
+	if err := cmp.Or(w.store.Sync(), payee.store.Sync()); err != nil {
 		return received, err
-	case received.Kept == 0 && received.Uncertain+received.AlreadyReceived == 0 && !w.mayHaveForgotten(id, payee):
+	}
+	switch {
+	case received.Err() == nil || received.Pending > 0:
+		return received, received.Err()
+	case received.Refund != nil, received.Taken+received.Invalid == received.SumAmount() && !w.mayHaveForgotten(id, payee):
 		return received, fmt.Errorf("%w, except for coins that a copy of the payer has spent: %s", ErrTransferReturned,
 			received.findCoinError().Error())
 	default:
@@ -72,6 +76,7 @@ func (w *Wallet) deliverSend(ctx context.Context, id uint64) (peer *Wallet, rece
 	if err != nil {
 		return nil, received, err
 	}
+	//safeguard:false transfer-cancel-is-final
 	if _, err := w.OperationByKey(key); !errors.Is(err, ErrNotFound) {
 		return nil, received, cmp.Or(err, w.takeBackSend(ctx, send, "the payee refused it"))
 	}
@@ -79,9 +84,10 @@ func (w *Wallet) deliverSend(ctx context.Context, id uint64) (peer *Wallet, rece
 	if err != nil {
 		return nil, received, err
 	}
-	received, err = peer.runReceive(ctx, ReceiveRequest{
-		Payment: w.derivePayment(send.Coins), Amount: send.Peer.Amount, IdempotencyKey: key, RestoreID: send.Peer.RestoreID,
-	}, &operation.Peer{Account: w.ID()})
+	request := ReceiveRequest{Payment: w.derivePayment(send.Coins), Amount: send.Peer.Amount, IdempotencyKey: key}
+	//safeguard:replace transfer-names-restore-id-of-its-send send.Peer.RestoreID => peer.Gap().RestoreID
+	request.RestoreID = send.Peer.RestoreID
+	received, err = peer.runReceive(ctx, request, &operation.Peer{Account: w.ID()})
 	if send.Repayment == nil && isRefusal(err) && peer.lacksKey(key) {
 		return nil, received, w.takeBackSend(ctx, send, err.Error())
 	}

@@ -119,10 +119,32 @@ func BenchmarkHostPayments(b *testing.B) {
 	withoutWebhook := func(*wallet.Host) func() { return func() {} }
 	for _, pairCount := range []int{1, 256} {
 		b.Run(fmt.Sprint(pairCount, "/plain"), func(b *testing.B) { measurePayments(b, pairCount, withoutWebhook, payInHost) })
+		b.Run(fmt.Sprint(pairCount, "/transfer"), func(b *testing.B) {
+			measurePayments(b, pairCount, withoutWebhook, func(ctx context.Context, host *wallet.Host, payer, payee, key string) {
+				must(host.Transfer(ctx, wallet.TransferRequest{From: payer, To: payee, Amount: 1, IdempotencyKey: key}))
+			})
+		})
 		for _, delay := range []time.Duration{0, 20 * time.Millisecond, time.Minute} {
 			b.Run(fmt.Sprint(pairCount, "/webhook-", delay), func(b *testing.B) {
 				measurePayments(b, pairCount, func(host *wallet.Host) func() { return startWebhook(b, host, delay) }, payInHost)
 			})
 		}
+	}
+}
+
+// BenchmarkLargeTransfer times a mint in a hosted wallet, and its coins' transfer with one call and with two.
+func BenchmarkLargeTransfer(b *testing.B) {
+	for _, count := range []int{5, wallet.MaxPaymentCoins} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			host := must(wallet.CreateHost(b.Context(), createDirectory(), localFleet.Description, wallet.Options{}))
+			defer host.Close()
+			alice, bob := must(host.CreateWallet(b.Context(), "alice")), must(host.CreateWallet(b.Context(), "bob"))
+			reportDuration(b, "mint-s", func() { must(0, must(alice.Mint(b.Context(), buildMintRequest(count, "float"))).Err()) })
+			reportDuration(b, "transfer-s", func() { must(host.Transfer(b.Context(), buildTransfer("alice", "bob", count))) })
+			reportDuration(b, "two-calls-s", func() {
+				payment := must(bob.Send(b.Context(), wallet.SendRequest{Count: count})).Payment
+				must(0, must(alice.Receive(b.Context(), wallet.ReceiveRequest{Payment: payment})).Err())
+			})
+		})
 	}
 }

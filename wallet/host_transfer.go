@@ -73,6 +73,9 @@ func explainStoredTransfer(err error) error {
 			return err
 		}
 	}
+	if errors.Is(err, ErrNotExist) || errors.Is(err, ErrAlreadyReceived) {
+		return fmt.Errorf("%w: a restore has lost a part of the transfer: %s", ErrOutcomeUnknown, err.Error())
+	}
 	return fmt.Errorf("%w: %s; the host finishes it, and the same request gives its outcome",
 		ErrTransferUnfinished, err.Error())
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/lodestone/internal/vfs/memfs"
 	"example.com/lodestone/wallet"
@@ -188,10 +189,12 @@ func TestCancelSkipsATransferThatIsNotSyncedYet(t *testing.T) {
 	defer host.Close()
 	alice := createAccount(t, host, "alice", 1)
 	coins, released := must(alice.Coins(wallet.CoinQuery{})).Coins, make(chan struct{})
-	defer close(released)
+	release := sync.OnceFunc(func() { close(released) })
+	defer release()
 	fileSystem.SetHook(func(memfs.Operation, string) error { <-released; return nil })
 	alice.StartAddressedSend("bob")
 	requireEqual(t, "sent amount", alice.Balance().Sent, 1)
+	time.AfterFunc(time.Second, release) // A cancel that took the coin would wait for its sync.
 	_, err := alice.Cancel(t.Context(), wallet.CancelRequest{Coins: []wallet.CoinID{coins[0].ID}})
 	requireError(t, err, wallet.ErrNotOwned)
 }

@@ -76,7 +76,8 @@ func (r *eventRow) checkCursor(after EventCursor) error {
 	switch {
 	case after.sequence < r.previous.sequence:
 		return buildExpiredCursorError(after)
-	case after == r.previous, after.sequence > r.previous.sequence && after.nonce == r.last.nonce:
+	//safeguard:true event-cursor-needs-nonce after.nonce == r.last.nonce
+	case after == r.previous || after.sequence > r.previous.sequence && after.nonce == r.last.nonce:
 		return nil
 	default:
 		return buildUnknownCursorError(after)

@@ -75,6 +75,7 @@ func (m *Machine) Append(entries []client.Entry, done func(error)) {
 		m.replacedID = 0
 	}
 	if change.Started != nil && change.Started.IsAddressed() {
+		//safeguard:drop cancel-sees-unsynced-addressed-send
 		done = m.addressed.trackUntilSynced(change.Started, done)
 	}
 	m.storage.Commit([]Change{change}, done)

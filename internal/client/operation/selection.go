@@ -49,6 +49,7 @@ func (c *Call) planPaymentCancel() ([]Coin, error) {
 	if err != nil {
 		return nil, err
 	}
+	//safeguard:false cancel-refuses-addressed-send
 	if send.IsAddressed() && c.request.Peer == nil {
 		return nil, buildAddressedError(fmt.Sprintf("payment %d", send.ID))
 	}
@@ -90,6 +91,7 @@ func (c *Call) planSelection() (coins []Coin, err error) {
 	if err == nil && state == client.StateOwned {
 		versions, err = m.client.SelectRotation(versions, len(c.ids) > 0, c.request.TakesRestored)
 	} else if err == nil {
+		//safeguard:drop cancel-omits-addressed-coins
 		versions, err = c.omitAddressedCoins(versions)
 	}
 	for _, version := range versions {
