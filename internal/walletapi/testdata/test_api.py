@@ -276,6 +276,7 @@ class ApiTest(unittest.TestCase):
         self.send_coins(daemon, 1)
         self.require_error(daemon.post("/v1/send", {"count": 3}), 409, "insufficient_coins")
         self.assertEqual(daemon.request("GET", "/healthz", headers={"Authorization": None, "Host": "10.0.0.7"}), (200, {"status": "ok"}))
+        self.require_success(daemon.request("GET", "/readyz", headers={"Authorization": None}))
         with daemon.open_response("HEAD", "/healthz") as response:
             self.assertEqual(response.status, 200)
         metrics = self.get_metrics(daemon)
@@ -411,6 +412,7 @@ class ApiTest(unittest.TestCase):
         self.assertFalse(self.require_success(alice.post("/v1/gap/acknowledge", {"restore_id": restore_id}))["is_open"])
         self.assertEqual(self.require_success(host.get("/v1/host/gap"))["open_count"], 2)
         self.assertEqual(self.get_metrics(host)["open_gaps"], 2)
+        self.require_success(host.post("/v1/host/gap/resume-tokens", {"restore_id": restore_id}))
         closed = self.require_success(host.post("/v1/host/gap/acknowledge", {"restore_id": restore_id}))
         self.assertEqual(closed, gap | {"is_open": False, "open_count": 0})
         self.require_error(alice.post("/v1/send", {"count": 1}), 409, "restored_coins", "POST /v1/rotate")
