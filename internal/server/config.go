@@ -57,7 +57,7 @@ type Config struct {
 	// unlike a seeded generator does not repeat in a resumed memory image.
 	Random io.Reader
 	// StartWorker calls run on a new goroutine, which must end before Store is closed.
-	// If it is nil, fixes are verified and installed within the call that delivers them.
+	// If it is nil, fixes and comparisons are verified and applied within the call that delivers them.
 	StartWorker func(run func())
 	// HeartbeatInterval is 200 ms if zero.
 	HeartbeatInterval time.Duration

@@ -146,7 +146,10 @@ func (f *startUpFleet) runTarget(ctx context.Context, coins *store.Store) {
 	}
 	peerContext := pprof.WithLabels(ctx, pprof.Labels("server", "peer"))
 	var err error
-	f.target, err = NewNode(Config{Size: f.size, IdentityKey: identityKeys[0], ListIdentityKeys: listIdentityKeys, Store: coins, Host: f})
+	f.target, err = NewNode(Config{
+		Size: f.size, IdentityKey: identityKeys[0], ListIdentityKeys: listIdentityKeys, Store: coins, Host: f,
+		StartWorker: group.Go,
+	})
 	f.requireNoError(err)
 	for peer := range f.size.All().Without(0).Members() {
 		group.Go(func() {

@@ -51,7 +51,7 @@ func newWriter(config Config, members *membership.Table, router *relay.Relay, bo
 		scans:  scan.New(config.Self, config.Store, members.GetShared(), config.Host.Now),
 		router: router, members: members, conflicts: recovery.NewConflicts(config.Logger),
 	}
-	w.catchUp = recovery.NewCatchUp(members, w.store, router, w, random, config.Logger)
+	w.catchUp = recovery.NewCatchUp(members, w.store, router, w, random, config.Logger, config.StartWorker)
 	w.migration = votes.New(members, w.store, w.catchUp, config.Logger)
 	w.reporter = recovery.NewReporter(w.catchUp)
 	w.antiEntropy = recovery.NewAntiEntropy(w.catchUp, w.conflicts)

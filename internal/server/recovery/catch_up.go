@@ -6,6 +6,7 @@ package recovery
 import (
 	"cmp"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"example.com/lodestone/internal/server/step"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
+	"example.com/lodestone/internal/workqueue"
 )
 
 const (
@@ -45,6 +47,9 @@ type CatchUp struct {
 	adoptedCount, receivedBytes uint64
 	// rangeMutexes is indexed by a hash of the segment, so that all ranges that ever cover a block share one.
 	rangeMutexes [rangeMutexCount]sync.Mutex
+	// workers verify and apply the ranges. The reader of the last reply must not: it would
+	// then be last again for the following ranges, and so compare them all on one core.
+	workers *workqueue.Queue
 	progress
 }
 
@@ -93,12 +98,15 @@ type progress struct {
 	generations      generationTally
 }
 
-// NewCatchUp returns an idle CatchUp.
+// NewCatchUp returns an idle CatchUp. startWorker is as in workqueue.New.
 func NewCatchUp(
 	members *membership.Table, coins *store.Store, router *relay.Relay, runner step.Runner,
-	random entropy.Source, logger *slog.Logger,
+	random entropy.Source, logger *slog.Logger, startWorker func(run func()),
 ) *CatchUp {
-	return &CatchUp{members: members, store: coins, router: router, runner: runner, random: random, logger: logger}
+	return &CatchUp{
+		members: members, store: coins, router: router, runner: runner, random: random, logger: logger,
+		workers: workqueue.New(startWorker, max(runtime.GOMAXPROCS(0)/2, 1)),
+	}
 }
 
 // Start begins a catch-up under a new incarnation.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -39,6 +40,8 @@ type rangeComparison struct {
 	rule      replica.RecoveryQuorum
 	startedAt time.Duration
 	source    coin.ServerIndex
+	// isQueued means that a worker will call advanceComparison.
+	isQueued atomic.Bool
 
 	// The writer lock guards quorumAt, when the source and a recovery quorum had
 	// answered or a peer was last asked again, and missing, the awaited peers that a block has lacked since then.
@@ -173,15 +176,36 @@ func (c *CatchUp) HandleReply(from coin.ServerIndex, reply *wire.CompareReply) {
 		return
 	}
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	r.addReply(from, reply)
-	c.advanceComparison(r)
+	hasQuorum := r.hasQuorum()
+	r.mutex.Unlock()
+	if hasQuorum {
+		c.queueComparison(r)
+	}
+}
+
+// hasQuorum reports whether the source and a recovery quorum have answered. The caller holds the range's mutex.
+func (r *rangeComparison) hasQuorum() bool {
+	return r.answered.Has(r.source) && r.rule.IsReached(r.answered, r.reliable)
+}
+
+// queueComparison has a worker advance r, once for all replies until then. The caller holds no lock.
+func (c *CatchUp) queueComparison(r *rangeComparison) {
+	if r.isQueued.Swap(true) {
+		return
+	}
+	c.workers.Push(func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.isQueued.Store(false)
+		c.advanceComparison(r)
+	})
 }
 
 // advanceComparison runs under the range's mutex. Once the source, a recovery quorum and the awaited peers
 // have answered, it verifies each block outside the writer lock, and applies it while it is in the CPU cache.
 func (c *CatchUp) advanceComparison(r *rangeComparison) {
-	if !r.answered.Has(r.source) || !r.rule.IsReached(r.answered, r.reliable) || !c.refreshComparison(r) {
+	if !r.hasQuorum() || !c.refreshComparison(r) {
 		return
 	}
 	var retries compareRequests

@@ -35,6 +35,10 @@ func (c *CatchUp) skipStragglers(now time.Duration) {
 	blocked := c.findBlockedPeers()
 	for _, attempts := range [][]*rangeComparison{c.superseded, c.comparisons} {
 		for _, r := range attempts {
+			// Its missing peers may have answered.
+			if r.isQueued.Load() {
+				continue
+			}
 			if !r.isAwaitingPeers(now, blocked) {
 				c.stragglers |= r.missing &^ r.skipped
 			}
@@ -55,9 +59,7 @@ func (c *CatchUp) ResumeComparisons() {
 		c.resumable = slices.Delete(c.resumable, 0, count)
 	})
 	for _, r := range resumed {
-		r.mutex.Lock()
-		c.advanceComparison(r)
-		r.mutex.Unlock()
+		c.queueComparison(r)
 	}
 }
 
@@ -76,6 +78,7 @@ func (c *CatchUp) retryComparisons(s *step.Step, peers quorum.Set) {
 		isDue := c.retries.isDue(old.startedAt, s.Now, c.window.bytes.GetInFlight())
 		switch {
 		case c.isRangeFinished(old.blockRange): // The handler that finished it is about to end it.
+		case old.isQueued.Load(): // Another attempt would only lengthen the workers' queue.
 		case old.rule.Required == peers && !old.openRequests.isEmpty():
 			old.openRequests.retransmit(s)
 		case old.unanswered.Has(old.source) && (!reachable.Has(old.source) || old.attempt == 0 && (live&c.stragglers).Has(old.source)):
