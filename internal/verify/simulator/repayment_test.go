@@ -13,23 +13,33 @@ func TestValueIsConservedAndEachRepaymentIsPaidOnce(t *testing.T) {
 	runOperationSeeds(t, RunRepayments, (*operationSeedCount+1)/2, countLimit)
 }
 
-// crashDuringReceive pays wallet A 6 with coins worth 7, after the payer has taken one back if isRefund. A crashes
-// during the commit commitNumber of its receive. It reports whether the receive had that many commits.
-func crashDuringReceive(app *application, isRefund bool, commitNumber int) (hasCrashed bool) {
-	payer, payee := app.wallets[walletP], app.wallets[walletA]
-	o := &order{name: "order", payer: payer, payee: payee, restoreIDs: map[string]client.RestoreID{}}
+var priceMode = receiveMode{key: "receive", hasTerms: true}
+
+// sendOverpayment returns an order of 6 for wallet A, whose payment has two coins and is worth 7.
+func sendOverpayment(app *application) *order {
+	payer := app.wallets[walletP]
+	o := &order{name: "order", payer: payer, payee: app.wallets[walletA]}
+	o.restoreIDs = map[string]client.RestoreID{priceMode.key: 0}
 	o.request = operation.Request{Kind: operation.KindSend, Count: 6, MaxAmount: 7, Key: o.name}
 	app.isSettling = true
 	payer.runRequest(o.request, func(result operation.Result, _ error) {
 		o.id, o.offers = result.ID, deriveOffers(payer, result)
 	})
 	app.world.runFor(time.Second)
+	app.orders = append(app.orders, o)
+	return o
+}
+
+// crashDuringReceive overpays wallet A, after the payer has taken one coin back if isRefund. A crashes
+// during the commit commitNumber of its receive. It reports whether the receive had that many commits.
+func crashDuringReceive(app *application, isRefund bool, commitNumber int) (hasCrashed bool) {
+	o, payee := sendOverpayment(app), app.wallets[walletA]
 	if isRefund {
 		app.cancelFirstCoin(o)
 		app.world.runFor(time.Second)
 	}
-	app.orders, payee.appendsUntilCrash = append(app.orders, o), commitNumber
-	app.presentPayment(o, payee, receiveMode{key: "receive", hasTerms: true})
+	payee.appendsUntilCrash = commitNumber
+	app.presentPayment(o, payee, priceMode)
 	app.world.runFor(time.Second)
 	hasCrashed, payee.appendsUntilCrash = payee.run == nil, 0
 	payee.open()
@@ -58,6 +68,53 @@ func TestRepaymentSurvivesACrashAtEveryCommit(t *testing.T) {
 		}
 		if commitNumber < 5 {
 			t.Errorf("the receive crashed at %d commits, expected its intents, coins and settlement", commitNumber-2)
+		}
+	}
+}
+
+// repeatInEarlierState presents an overpayment to wallet A, and then to an earlier state of A that has
+// minted a coin for other change. That state runs beside A if isTwin, and has then searched before the payment.
+func repeatInEarlierState(app *application, isTwin, hasSearched bool) {
+	o, a := sendOverpayment(app), app.wallets[walletA]
+	earlier := a
+	if isTwin {
+		a.startTwin(a.image)
+		earlier = a.twin
+		earlier.scan()
+		app.world.runFor(time.Second)
+	}
+	app.presentPayment(o, a, priceMode)
+	app.world.runFor(time.Second)
+	if !isTwin {
+		app.restoreWallet(a)
+		app.world.runFor(time.Second)
+		app.acknowledgeGap(a)
+	}
+	if hasSearched {
+		earlier.scan()
+	}
+	mint := operation.Request{Kind: operation.KindMint, Count: 1}
+	earlier.runRequest(mint, func(_ operation.Result, err error) { app.checker.checkError(err) })
+	app.world.runFor(time.Second)
+	app.presentPayment(o, earlier, priceMode)
+	app.world.runFor(time.Second)
+}
+
+func TestForgottenReceivePaysNoSecondChange(t *testing.T) {
+	for name, test := range map[string]struct {
+		isTwin, hasSearched bool
+		expectedCount       int
+	}{
+		"open gap":          {true, false, countForgottenReceive},
+		"unfinished search": {false, false, countForgottenReceive},
+		"finished search":   {false, true, countWithheldRepayment},
+	} {
+		result, counts := runApplication(1, nil, valueTable, func(app *application, _ *generator) {
+			repeatInEarlierState(app, test.isTwin, test.hasSearched)
+		})
+		if result.Err != nil || counts[countChange] == 0 || counts[test.expectedCount] == 0 {
+			t.Errorf("%s: error is %v with the counts %v, expected none, and change and %q", name, result.Err, counts,
+				OperationCountNames[test.expectedCount])
 		}
 	}
 }
