@@ -86,6 +86,7 @@ func TestAmounts(t *testing.T) {
 	t.Run("false values", f.testFalseValues)
 	t.Run("wallet without the succession", f.testOutdatedWallets)
 	t.Run("change", f.testChange)
+	t.Run("change in small coins", f.testSmallCoins)
 	t.Run("refund", f.testRefund)
 	t.Run("key after a gap", f.testKeyAfterGap)
 	t.Run("host", f.testHost)
@@ -190,6 +191,17 @@ func (f *valuedFleet) testChange(t *testing.T) {
 	change := must(payer.Receive(t.Context(), wallet.ReceiveRequest{Payment: repeat.Change.Payment}))
 	requireEqual(t, "received change", change.Saved, 750)
 	requireEqual(t, "balance", getAmounts(payee), wallet.Balance{Owned: 2000, Sent: 750, Unit: dollar})
+}
+
+func (f *valuedFleet) testSmallCoins(t *testing.T) {
+	payer, payee := f.createWallet(t, f.Description, 2000), f.createWallet(t, f.Description)
+	requireError(t, payee.StoreUnmintedCoins(wallet.MaxChangeCoins+1), nil)
+	payee.reopen(t)
+	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 2000, 0), Amount: 1999 - wallet.MaxChangeCoins}
+	_, err := payee.Receive(t.Context(), request)
+	requireError(t, err, wallet.ErrNoChange)
+	request.Amount++
+	requireEqual(t, "coins of the change", must(payee.Receive(t.Context(), request)).Change.Payment.Len(), 1000)
 }
 
 func (f *valuedFleet) testRefund(t *testing.T) {

@@ -96,3 +96,14 @@ func (w *Wallet) ExportAccount() ([]byte, error) {
 	err := writeBackup(w.store.Export(context.Background(), false), w.Fleet(), &text, BackupOptions{})
 	return text.Bytes(), err
 }
+
+// StoreUnmintedCoins stores count coins of value 1 that no server has. The wallet must be reopened.
+func (w *Wallet) StoreUnmintedCoins(count int) error {
+	entries := make([]client.Entry, count)
+	for index := range entries {
+		version := coin.Version{Coin: coin.ID(1<<30 + index), Generation: 1}
+		entries[index] = client.Entry{Kind: client.EntrySaved, Version: version}
+	}
+	w.operations.Append(entries, nil)
+	return w.store.Sync()
+}

@@ -126,19 +126,19 @@ func (h *Host) storeTransfer(ctx context.Context, request *TransferRequest) (*Wa
 // checkChange returns [ErrNoChange] if w lacks the exact coins for amount, and payee those for the change.
 // The payee's receive decides that again, but its refusal costs the payer a cancel and the key.
 func (w *Wallet) checkChange(payee *Wallet, amount int) error {
-	selectAmount := func(owner *Wallet, amount int) (err error) {
-		owner.client.RunLocked(func(locked client.Locked) { _, err = locked.SelectAmount(client.Order{Amount: amount}) })
+	selectAmount := func(owner *Wallet, order client.Order) (err error) {
+		owner.client.RunLocked(func(locked client.Locked) { _, err = locked.SelectAmount(order) })
 		return err
 	}
 	if w.Fleet().GetUnit() == (fleet.Unit{}) {
 		return nil
 	}
-	inexact, isInexact := errors.AsType[*client.InexactError](selectAmount(w, amount))
+	inexact, isInexact := errors.AsType[*client.InexactError](selectAmount(w, client.Order{Amount: amount}))
 	if !isInexact {
 		return nil // The send reports any other error.
 	}
 	change, unit := limitAmount(inexact.LowestAmount)-amount, w.Fleet().GetUnit()
-	if selectAmount(payee, change) == nil {
+	if selectAmount(payee, client.Order{Amount: change, MaxCoins: MaxChangeCoins}) == nil {
 		return nil
 	}
 	return fmt.Errorf("%w: the payer has no coins worth exactly %s, and the payee none for the change of %s; "+

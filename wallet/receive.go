@@ -9,6 +9,10 @@ import (
 	"example.com/lodestone/internal/client/operation"
 )
 
+// MaxChangeCoins is the most coins of the change for a payment with fewer.
+// One large coin can thus not draw all small ones of a payee.
+const MaxChangeCoins = 1000
+
 // ReceiveRequest is the argument of [Wallet.Receive].
 type ReceiveRequest struct {
 	Payment *Payment
@@ -62,7 +66,7 @@ func (w *Wallet) runReceive(ctx context.Context, request ReceiveRequest, peer *o
 	result, err := c.runTransfer(ctx, operation.Request{
 		Kind: operation.KindReceive, Peer: peer, Offers: offers, Payment: request.Payment.body,
 		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
-		IsAllOrNothing: isAllOrNothing, Price: request.Amount, MaxCoins: MaxPaymentCoins,
+		IsAllOrNothing: isAllOrNothing, Price: request.Amount, MaxCoins: max(MaxChangeCoins, len(offers)),
 	}, request.Deferral)
 	// After a cancellation or a timeout, the receive may be stored.
 	isAbandoned := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)

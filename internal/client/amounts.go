@@ -46,7 +46,7 @@ func (c *Client) CountSelection(order Order) int {
 // GetValue returns what coin id is worth.
 func (l Locked) GetValue(id coin.ID) coin.Value { return l.client.engine.GetValue(id) }
 
-// SelectAmount returns, ascending, the coins for order. The caller must send or reserve the held ones.
+// SelectAmount returns, ascending, the coins for order. It neither sends nor reserves them.
 func (l Locked) SelectAmount(order Order) ([]coin.Version, error) {
 	return l.client.engine.Ledger.SelectAmount(order)
 }

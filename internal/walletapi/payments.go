@@ -186,6 +186,9 @@ func (c *call) receivePayment() (wallet.TransferResult, error) {
 	if err == nil {
 		request.Payment, err = c.readPayment()
 	}
+	if err == nil && (amount > 0 || isAllOrNothing) {
+		err = c.reserveRepayment(request)
+	}
 	if err != nil {
 		return wallet.TransferResult{}, err
 	}
@@ -194,6 +197,19 @@ func (c *call) receivePayment() (wallet.TransferResult, error) {
 		err = c.checkRevocation() // See servePayment.
 	}
 	return result, err
+}
+
+// reserveRepayment reserves the memory for the payment of request together with its refund or change.
+func (c *call) reserveRepayment(request wallet.ReceiveRequest) error {
+	coinCount, changeCount := request.Payment.Len(), 0
+	if change := request.Payment.Amount() - request.Amount; request.Amount > 0 && change > 0 {
+		changeCount = min(c.wallet.CountPaymentCoins(wallet.SendRequest{Amount: change}), wallet.MaxChangeCoins)
+	}
+	size := int64(coinCount+max(coinCount, changeCount)) * paymentSizePerCoin
+	if err := c.checkTextSize(size); err != nil {
+		return err
+	}
+	return c.reserveMemory(size)
 }
 
 func (c *call) cancelPayment() (wallet.TransferResult, error) {

@@ -101,6 +101,9 @@ func (s *Store) create(initial *content) {
 // GetNumber returns the argument of [Database.OpenStore] for s.
 func (s *Store) GetNumber() uint32 { return uint32(s.number) }
 
+// minParallelReplayCoins is the size from which LoadEntries replays a wallet while its caller does.
+const minParallelReplayCoins = 4096
+
 // LoadEntries is ReadEntries for the first user of s, before its first change. It waits for the creation of s.
 // In a host it also replays the entries, which the next commit would otherwise do while the other wallets wait.
 func (s *Store) LoadEntries() (iter.Seq[client.Entry], error) {
@@ -108,11 +111,20 @@ func (s *Store) LoadEntries() (iter.Seq[client.Entry], error) {
 		return nil, err
 	}
 	entries, err := s.ReadEntries()
-	if err == nil && s.database.IsHost {
-		replayed := replayLedger(entries)
-		s.account.ledger.CompareAndSwap(nil, replayed)
+	if err != nil || !s.database.IsHost {
+		return entries, err
 	}
-	return entries, err
+	replay := func() { s.account.ledger.CompareAndSwap(nil, replayLedger(entries)) }
+	if account := s.database.Catalog.GetAccount(s.GetNumber()); account.countHeldCoins() < minParallelReplayCoins {
+		replay()
+		return entries, nil
+	}
+	var replays sync.WaitGroup
+	replays.Go(replay)
+	return func(yield func(client.Entry) bool) {
+		defer replays.Wait()
+		entries(yield)
+	}, nil
 }
 
 // ReadEntries returns the committed entries, in order. The error to expect is [ErrCorrupt].

@@ -1,6 +1,7 @@
 package walletcmd
 
 import (
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,10 +17,13 @@ const amountHelp = `
 An amount is a number such as 12.50 in the fleet's unit. A whole number without the unit's
 name counts the smallest unit, or coins in a fleet without a unit: 1250 is 12.50.`
 
+// unitAmountPattern matches an amount that needs a unit.
+var unitAmountPattern = regexp.MustCompile(`^\s*\d+(\.\d|\s*[A-Za-z]+\s*$)`)
+
 // parseAmount returns the amount in text, the argument or flag name, in the unit of the fleet of w.
 func parseAmount(command *cobra.Command, w *wallet.Wallet, name, text string) (int, error) {
 	unit := w.Fleet().GetUnit()
-	if unit == (fleet.Unit{}) && strings.Contains(text, ".") {
+	if unit == (fleet.Unit{}) && unitAmountPattern.MatchString(text) {
 		unit = w.UpdateFleet(command.Context()).GetUnit() // A succession may have given the fleet a unit.
 	}
 	return parseUnitAmount(command, unit, name, text)

@@ -32,7 +32,7 @@ func (l *Ledger) SelectHeldCoins(ids []coin.ID) ([]coin.Version, error) {
 }
 
 // SelectOwnedCoins returns a copy of ids or, if ids is nil, the newest owned coins that are worth count
-// and are not restored, reserved or undecided. The caller must mark the coins as sent.
+// and are not restored, reserved or undecided.
 func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
 	if ids == nil && l.values != nil {
 		versions, err := l.SelectAmount(Order{Amount: count})
@@ -57,6 +57,7 @@ func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
 	if ownedCount := l.GetBalance().Owned; count > ownedCount || count < 1 {
 		return nil, fmt.Errorf("send %d coins: %w: %d can be sent", count, ErrInsufficientCoins, ownedCount)
 	}
+	l.trimOrder()
 	selected := make(map[coin.ID]struct{}, count)
 	for _, id := range slices.Backward(l.order) {
 		if l.IsOwned(id) && !l.IsRestored(id) && !l.IsUndecided(id) {
@@ -65,7 +66,6 @@ func (l *Ledger) SelectOwnedCoins(ids []coin.ID, count int) ([]coin.ID, error) {
 			}
 		}
 	}
-	l.trimOrder(selected)
 	return listKeys(selected), nil
 }
 
@@ -78,13 +78,9 @@ func ListIDs(versions []coin.Version) []coin.ID {
 	return ids
 }
 
-// trimOrder removes from the end of order the coins that are in selected or not owned.
-func (l *Ledger) trimOrder(selected map[coin.ID]struct{}) {
-	isStale := func(id coin.ID) bool {
-		_, isSelected := selected[id]
-		return isSelected || !l.IsOwned(id)
-	}
-	for len(l.order) > 0 && isStale(l.order[len(l.order)-1]) {
+// trimOrder removes from the end of order the coins that are not owned.
+func (l *Ledger) trimOrder() {
+	for len(l.order) > 0 && !l.IsOwned(l.order[len(l.order)-1]) {
 		l.order = l.order[:len(l.order)-1]
 	}
 }

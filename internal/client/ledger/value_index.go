@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -63,10 +62,12 @@ func (l *Ledger) isSpendable(id coin.ID) bool {
 }
 
 func (x *valueIndex) findStock(value coin.Value) *stock {
-	index, exists := slices.BinarySearchFunc(x.stocks, value, func(item stock, value coin.Value) int {
-		return cmp.Compare(value, item.value)
-	})
-	if !exists {
+	// There are at most 28 values, and a binary search took a fifth of the time to open a large wallet.
+	index := 0
+	for index < len(x.stocks) && x.stocks[index].value > value {
+		index++
+	}
+	if index == len(x.stocks) || x.stocks[index].value != value {
 		x.stocks = slices.Insert(x.stocks, index, stock{value: value})
 	}
 	return &x.stocks[index]

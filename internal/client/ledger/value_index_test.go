@@ -72,7 +72,7 @@ func requireConsistentValues(t *testing.T, l *Ledger) {
 	if versions, err := l.SelectAmount(Order{Amount: spendable + 1, MaxAmount: 1000}); err == nil {
 		t.Fatalf("a selection of more than the spendable %d is %v, expected an error", spendable, versions)
 	}
-	if spendable == 0 || l.values == nil { // Without the index, a selection must be sent.
+	if spendable == 0 {
 		return
 	}
 	versions, err := l.SelectAmount(Order{Amount: spendable})
@@ -125,5 +125,14 @@ func BenchmarkSelectAmount(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestSelectionThatIsNotSentChangesNoLaterOne(t *testing.T) {
+	l := buildValuedLedger(3, func(coin.ID) coin.Value { return 0 })
+	for range 2 {
+		if versions, err := l.SelectAmount(Order{Amount: 2}); len(versions) != 2 || versions[0].Coin != 1 {
+			t.Fatalf("the selection is %v with error %v, expected coins 1 and 2", versions, err)
+		}
 	}
 }

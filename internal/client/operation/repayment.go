@@ -151,6 +151,8 @@ func (e *ChangeError) Describe(amount string) string {
 	reason := "the wallet lacks the coins"
 	if errors.Is(e.cause, client.ErrRestoredCoins) || errors.Is(e.cause, client.ErrUndecided) {
 		reason = "the wallet would need restored coins"
+	} else if errors.Is(e.cause, client.ErrTooManyCoins) {
+		reason = "the wallet would need too many small coins"
 	}
 	return fmt.Sprintf("%v: %s for change of %s; no coin was taken; ask for the exact amount", ErrNoChange, reason, amount)
 }
