@@ -1,8 +1,9 @@
 package report
 
 import (
-	"cmp"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -14,43 +15,78 @@ type install struct {
 	at      time.Duration
 }
 
-func compareInstalls(a, b install) int {
-	if a.version.Coin != b.version.Coin {
-		return cmp.Compare(a.version.Coin, b.version.Coin)
-	}
-	return cmp.Or(cmp.Compare(a.version.Generation, b.version.Generation), cmp.Compare(a.at, b.at))
+// installTable holds one server's installs by coin. After a wipe it has one for every coin of the fleet.
+type installTable struct {
+	// A coin's bucket is its ID modulo the number of buckets. Bucket i is installs[starts[i]:starts[i+1]].
+	starts   []uint32
+	installs []install
 }
 
-// installIndex holds each server's installs in the order of compareInstalls.
-type installIndex [coin.MaxServers][]install
-
-func newInstallIndex(results []*control.Result) *installIndex {
-	index := new(installIndex)
-	for _, result := range results {
-		if result.Server == nil {
-			continue
-		}
-		installs := &index[result.Role.Index]
-		for _, batch := range result.Server.Installs {
-			for _, version := range batch.Versions {
-				*installs = append(*installs, install{version, batch.At})
-			}
-		}
-		slices.SortFunc(*installs, compareInstalls)
+func newInstallTable(batches []control.Installs) (t installTable) {
+	count := 0
+	for _, batch := range batches {
+		count += len(batch.Versions)
 	}
-	return index
+	t.starts, t.installs = make([]uint32, count+2), make([]install, count)
+	for _, batch := range batches {
+		for _, version := range batch.Versions {
+			t.starts[t.getBucket(version)]++
+		}
+	}
+	for bucket := range len(t.starts) - 1 {
+		t.starts[bucket+1] += t.starts[bucket]
+	}
+	for _, batch := range slices.Backward(batches) {
+		for _, version := range batch.Versions {
+			start := &t.starts[t.getBucket(version)]
+			*start--
+			t.installs[*start] = install{version, batch.At}
+		}
+	}
+	return t
 }
 
-// findInstall is a fracture.FindInstall.
-func (i *installIndex) findInstall(
-	server coin.ServerIndex, version coin.Version, since time.Duration,
-) (time.Duration, bool) {
-	installs := i[server]
-	position, _ := slices.BinarySearchFunc(installs, install{version, since}, compareInstalls)
-	if position == len(installs) || installs[position].version != version {
+func (t *installTable) getBucket(version coin.Version) int {
+	return int(uint32(version.Coin) % uint32(len(t.starts)-1))
+}
+
+// findInstall returns the first install of version from since on. A bucket is in the order of the batches.
+func (t *installTable) findInstall(version coin.Version, since time.Duration) (time.Duration, bool) {
+	if len(t.installs) == 0 {
 		return 0, false
 	}
-	return installs[position].at, true
+	bucket := t.getBucket(version)
+	for _, candidate := range t.installs[t.starts[bucket]:t.starts[bucket+1]] {
+		if candidate.version == version && candidate.at >= since {
+			return candidate.at, true
+		}
+	}
+	return 0, false
+}
+
+// applyInstalls dates the shards' fractures by the servers' installs, and returns how many the shards refute.
+func applyInstalls(results []*control.Result) int {
+	var tables [coin.MaxServers]installTable
+	for _, result := range results {
+		if result.Server != nil {
+			tables[result.Role.Index] = newInstallTable(result.Server.Installs)
+		}
+	}
+	findInstall := func(server coin.ServerIndex, version coin.Version, since time.Duration) (time.Duration, bool) {
+		return tables[server].findInstall(version, since)
+	}
+	var refutedCount atomic.Int64
+	var shards sync.WaitGroup
+	for _, result := range results {
+		if result.Shard != nil {
+			shards.Go(func() {
+				refutedCount.Add(int64(result.Shard.Fractures.ApplyInstalls(findInstall)))
+				removeUnseenHealings(result.Shard)
+			})
+		}
+	}
+	shards.Wait()
+	return int(refutedCount.Load())
 }
 
 // removeUnseenHealings lowers each sample's FracturedOnline by the coins that had healed, which shard saw only later.

@@ -169,7 +169,8 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	r.Hardware = describeHardware(results)
 	r.ServerMachines, r.WalletMachines = measureMachineLoad(results, control.KindServer), measureMachineLoad(results, control.KindWallets)
 	merged := timeline{starts: map[int][]control.ProcessStart{}}
-	findings, installs := checker.NewFindings(), newInstallIndex(results)
+	findings := checker.NewFindings()
+	r.RefutedInstalls = applyInstalls(results)
 	for _, result := range results {
 		switch {
 		case result.Server != nil:
@@ -180,8 +181,6 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 		case result.Relay != nil:
 			r.addRelay(result)
 		default:
-			r.RefutedInstalls += result.Shard.Fractures.ApplyInstalls(installs.findInstall)
-			removeUnseenHealings(result.Shard)
 			r.addShard(result)
 			merged.addShard(result.Shard)
 			hasServer := slices.ContainsFunc(results, func(other *control.Result) bool { return other.Server != nil && other.Machine == result.Machine })
