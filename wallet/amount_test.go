@@ -69,8 +69,8 @@ func (f *valuedFleet) mintAmount(t testing.TB, w *wallet.Wallet, amount, denomin
 	}
 }
 
-func sendAmount(t *testing.T, w *testWallet, amount, maxAmount int) *wallet.Payment {
-	return must(w.Send(t.Context(), wallet.SendRequest{Amount: amount, MaxAmount: maxAmount})).Payment
+func sendAmount(t *testing.T, w *testWallet, amount int) *wallet.Payment {
+	return must(w.Send(t.Context(), wallet.SendRequest{Amount: amount})).Payment
 }
 
 // getAmounts returns the balance of w without Suspect, which depends on the slowest servers.
@@ -105,7 +105,7 @@ func (f *valuedFleet) testPayment(t *testing.T) {
 
 	_, err := payer.Send(t.Context(), wallet.SendRequest{Amount: 1888, MaxCoins: wallet.MaxQRCoins})
 	requireError(t, err, wallet.ErrTooLarge)
-	requireEqual(t, "coins of 12.50", sendAmount(t, payer, 1250, 0).Len(), 3)
+	requireEqual(t, "coins of 12.50", sendAmount(t, payer, 1250).Len(), 3)
 	payment := must(payer.Send(t.Context(), wallet.SendRequest{Count: 1257, MaxCoins: wallet.MaxQRCoins})).Payment
 	requireEqual(t, "coins of 12.57", payment.Len(), wallet.MaxQRCoins)
 	scanned := must(qr.Decode(must(png.Decode(bytes.NewReader(must(payment.EncodeQR()))))))
@@ -123,7 +123,7 @@ func (f *valuedFleet) testPayment(t *testing.T) {
 
 func (f *valuedFleet) testFalseValues(t *testing.T) {
 	payer := f.createWallet(t, f.Description, 20)
-	text := sendAmount(t, payer, 20, 0).Encode()
+	text := sendAmount(t, payer, 20).Encode()
 	body, _, err := armor.DecodeVersioned("payment", 2, text)
 	requireError(t, err, nil)
 	coins := bytes.Clone(body[:len(body)-4])
@@ -148,7 +148,7 @@ func (f *valuedFleet) testFalseValues(t *testing.T) {
 func (f *valuedFleet) testOutdatedWallets(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description, 500), f.createWallet(t, f.first)
 	backup := must(payee.Backup(wallet.BackupOptions{}))
-	result := must(payee.Receive(t.Context(), wallet.ReceiveRequest{Payment: sendAmount(t, payer, 500, 0)}))
+	result := must(payee.Receive(t.Context(), wallet.ReceiveRequest{Payment: sendAmount(t, payer, 500)}))
 	requireEqual(t, "saved amount and unit", [2]any{result.Saved, result.Unit}, [2]any{500, dollar})
 	directory := t.TempDir()
 	must(wallet.Restore(t.Context(), directory, backup, wallet.RestoreOptions{}))
@@ -197,7 +197,7 @@ func (f *valuedFleet) testSmallCoins(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description, 2000), f.createWallet(t, f.Description)
 	requireError(t, payee.StoreUnmintedCoins(wallet.MaxChangeCoins+1), nil)
 	payee.reopen(t)
-	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 2000, 0), Amount: 1999 - wallet.MaxChangeCoins}
+	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 2000), Amount: 1999 - wallet.MaxChangeCoins}
 	_, err := payee.Receive(t.Context(), request)
 	requireError(t, err, wallet.ErrNoChange)
 	request.Amount++
@@ -206,7 +206,7 @@ func (f *valuedFleet) testSmallCoins(t *testing.T) {
 
 func (f *valuedFleet) testRefund(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description, 1000, 200, 50), f.createWallet(t, f.Description)
-	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 1250, 0), AllOrNothing: true}
+	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 1250), AllOrNothing: true}
 	smallest := must(payer.Coins(wallet.CoinQuery{Limit: 1})).Coins[0]
 	must(payer.Cancel(t.Context(), wallet.CancelRequest{Coins: []wallet.CoinID{smallest.ID}}))
 	result := must(payee.Receive(t.Context(), request))
@@ -220,7 +220,7 @@ func (f *valuedFleet) testRefund(t *testing.T) {
 func (f *valuedFleet) testKeyAfterGap(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description, 20), f.createWallet(t, f.Description, 5, 5)
 	backup := must(payee.Backup(wallet.BackupOptions{}))
-	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 20, 0), Amount: 15, IdempotencyKey: "order"}
+	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 20), Amount: 15, IdempotencyKey: "order"}
 	change := must(payee.Receive(t.Context(), request)).Change
 	must(payer.Receive(t.Context(), wallet.ReceiveRequest{Payment: change.Payment}))
 	directory := t.TempDir()
@@ -264,7 +264,7 @@ func (f *valuedFleet) testFreeRanges(t *testing.T) {
 func (f *valuedFleet) testOutage(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description, 20), f.createWallet(t, f.Description, 5, 2)
 	outdated := f.createWallet(t, f.first)
-	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 20, 0), Amount: 15, IdempotencyKey: "order"}
+	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 20), Amount: 15, IdempotencyKey: "order"}
 	requireError(t, f.Kill(), nil)
 	_, err := outdated.Receive(startShortTimeout(t), request)
 	requireError(t, err, wallet.ErrNoQuorum)

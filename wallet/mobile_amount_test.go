@@ -68,7 +68,7 @@ func (f *valuedFleet) testMobileChange(t *testing.T) {
 
 func (f *valuedFleet) testMobileRefund(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description, 1000, 200), f.openPhone(t)
-	text := string(sendAmount(t, payer, 1200, 0).Encode())
+	text := string(sendAmount(t, payer, 1200).Encode())
 	for _, item := range must(payer.Coins(wallet.CoinQuery{})).Coins {
 		if item.Value == 200 {
 			must(payer.Cancel(t.Context(), wallet.CancelRequest{Coins: []wallet.CoinID{item.ID}}))

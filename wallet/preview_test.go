@@ -28,7 +28,7 @@ func TestPreviewReportsEachStateAndChangesNothing(t *testing.T) {
 	requirePreview := func(ctx context.Context, w *testWallet, payment *wallet.Payment, expected wallet.PaymentPreview, expectedError error) {
 		t.Helper()
 		preview := must(w.PreviewPayment(ctx, payment))
-		expected.CoinCount = 3
+		expected.Amount, expected.CoinCount = 3, 3
 		requireEqual(t, "preview", string(must(json.Marshal(preview))), string(must(json.Marshal(expected))))
 		requireError(t, preview.Err(), expectedError)
 	}

@@ -3,7 +3,6 @@ package walletcmd
 
 import (
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -83,14 +82,6 @@ func getTimeout(command *cobra.Command) time.Duration {
 func getString(command *cobra.Command, name string) string {
 	value, _ := command.Flags().GetString(name)
 	return value
-}
-
-func parsePositive(name, argument string) (int, error) {
-	value, err := strconv.Atoi(argument)
-	if err != nil || value < 1 {
-		return 0, buildUsageError("%s is %.20q, expected a whole number of at least 1", name, argument)
-	}
-	return value, nil
 }
 
 func buildUsageError(format string, arguments ...any) error {

@@ -9,26 +9,21 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// rangeCheck asks every server for the used IDs of some ranges, one page at a time.
+// rangeCheck looks for a used ID in each of some ranges.
 type rangeCheck struct {
-	*engine.Operation
-	caller *rpc.Caller
+	pager
 	ranges []coin.ValueRange
-	// isUsed has an element for each decided range. next is the lowest ID that no page has decided.
-	isUsed     []bool
-	next       uint64
-	page       *rpc.Exchange
-	retryTimer *engine.Timer
+	// isUsed has an element for each decided range.
+	isUsed []bool
 }
 
 // FindUsedRanges passes to done whether each of ranges, which ascend, has an ID with a record or a vote. It needs a
 // fast quorum, which includes two servers with any coin. After the timeout or an error done receives nil.
 func FindUsedRanges(c *rpc.Caller, ranges []coin.ValueRange, timeout time.Duration, done func([]bool, error),
 ) engine.Cancel {
-	k := &rangeCheck{caller: c, ranges: ranges, isUsed: make([]bool, 0, len(ranges))}
+	k := &rangeCheck{pager: pager{caller: c}, ranges: ranges, isUsed: make([]bool, 0, len(ranges))}
 	k.Operation = c.Engine.StartOperation(timeout, func(err error) {
-		k.page.Close()
-		k.retryTimer.Stop()
+		k.stopPages()
 		if len(k.isUsed) < len(ranges) {
 			k.isUsed = nil
 		}
@@ -45,35 +40,16 @@ func (k *rangeCheck) requestPage() {
 		k.End(nil)
 		return
 	}
-	e, start := k.caller.Engine, max(k.next, uint64(k.ranges[len(k.isUsed)].First))
-	request := &wire.Request{Op: wire.OpFreeIDs}
-	request.FreeIDs = wire.FreeIDsRequest{Start: coin.ID(start), Count: wire.MaxFreeIDs}
-	var replies coverage
-	page := &rpc.Exchange{Caller: k.caller}
-	page.OnReply = func(_ *rpc.Call, reply *wire.Reply) {
-		replies.addReply(start, reply.IDRuns)
-		for decided := range replies.listSpans(e.Size.FastQuorum(), start) {
+	quorumSize := k.caller.Engine.Size.FastQuorum()
+	k.next = max(k.next, uint64(k.ranges[len(k.isUsed)].First))
+	k.startPage(wire.MaxFreeIDs, quorumSize, func(replies coverage) {
+		for decided := range replies.listSpans(quorumSize, k.next) {
 			k.addSpan(decided)
 		}
-		if k.next > start {
-			page.End()
-		} else if len(replies) == e.Size.FastQuorum() {
-			page.EndAfter(page.Timeout)
+		if len(k.isUsed) == len(k.ranges) {
+			k.End(nil)
 		}
-	}
-	page.OnEnd = func() {
-		page.Close()
-		if k.next > start {
-			k.requestPage()
-		} else {
-			k.retryTimer = e.StartTimer(retryDelay, k.requestPage)
-		}
-	}
-	for server := range e.Size.All().Members() {
-		page.Add(server, request)
-	}
-	k.page = page
-	page.Start(rpc.Path{})
+	}, k.requestPage)
 }
 
 // addSpan decides the ranges that decided, which follows the earlier spans, ends or shows as used.

@@ -14,24 +14,17 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// retryDelay precedes the repetition of a request whose replies decided no ID.
-const retryDelay = 200 * time.Millisecond
-
 // ErrNoFreeID means that the fleet has fewer free IDs than the mint needs.
 var ErrNoFreeID = errors.New("too few coin IDs are free")
 
-// search asks every server for its free IDs, one page at a time.
+// search reserves the lowest free IDs of some ranges.
 type search struct {
-	*engine.Operation
-	caller       *rpc.Caller
+	pager
 	reservations *Reservations
 	// ids holds the reserved IDs. Its capacity is the number that the caller needs.
 	ids []coin.ID
-	// ranges holds those that are left. next is the lowest ID of the first that no page has decided.
-	ranges     []coin.ValueRange
-	next       uint64
-	page       *rpc.Exchange
-	retryTimer *engine.Timer
+	// ranges holds those that are left.
+	ranges []coin.ValueRange
 }
 
 // FindIDs passes to done the lowest count free IDs with value, ascending, which it has added to reservations. The caller
@@ -39,11 +32,10 @@ type search struct {
 func FindIDs(c *rpc.Caller, reservations *Reservations, value coin.Value, count int, timeout time.Duration,
 	done func([]coin.ID, error),
 ) engine.Cancel {
-	s := &search{caller: c, reservations: reservations, ids: make([]coin.ID, 0, count)}
+	s := &search{pager: pager{caller: c}, reservations: reservations, ids: make([]coin.ID, 0, count)}
 	s.ranges = listRanges(c.Engine.Config.Fleet.GetValueTable(), value)
 	s.Operation = c.Engine.StartOperation(timeout, func(err error) {
-		s.page.Close()
-		s.retryTimer.Stop()
+		s.stopPages()
 		ids := s.ids
 		if len(ids) < count {
 			reservations.Release(ids)
@@ -73,38 +65,8 @@ func (s *search) requestPage() {
 		return
 	}
 	s.next = max(s.next, uint64(s.ranges[0].First))
-	e, start := s.caller.Engine, s.next
 	count := min(cap(s.ids)-len(s.ids)+s.reservations.countIDs(), wire.MaxFreeIDs)
-	request := &wire.Request{Op: wire.OpFreeIDs}
-	request.FreeIDs = wire.FreeIDsRequest{Start: coin.ID(start), Count: uint32(count)}
-	var replies coverage
-	page := &rpc.Exchange{Caller: s.caller}
-	page.OnReply = func(_ *rpc.Call, reply *wire.Reply) {
-		replies.addReply(start, reply.IDRuns)
-		if len(replies) < e.Size.Quorum() {
-			return
-		}
-		s.takeIDs(replies)
-		switch {
-		case len(replies) == e.Size.Quorum():
-			page.EndAfter(page.Timeout) // One short reply may be all that limits the page.
-		case s.next > start:
-			page.End()
-		}
-	}
-	page.OnEnd = func() {
-		page.Close()
-		if s.next > start {
-			s.requestPage()
-		} else {
-			s.retryTimer = e.StartTimer(retryDelay, s.requestPage)
-		}
-	}
-	for server := range e.Size.All().Members() {
-		page.Add(server, request)
-	}
-	s.page = page
-	page.Start(rpc.Path{})
+	s.startPage(count, s.caller.Engine.Size.Quorum(), s.takeIDs, s.requestPage)
 }
 
 // takeIDs reserves the free IDs that replies decide, up to the end of the range, and ends s if they suffice.
