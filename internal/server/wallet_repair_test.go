@@ -126,6 +126,29 @@ func TestIssuersWithoutTheNumberGiveTicketsForMerklePaths(t *testing.T) {
 	}
 }
 
+// Each of the two targets needs a proof at the other, whose packets are lost for some time.
+func TestSingleProofIsRepeatedSoonAfterItsIssuerReturns(t *testing.T) {
+	t.Parallel()
+	const targets quorum.Set = 0b11
+	const lossDuration = 11 * time.Second
+	f := newWalletFleet(t, 2, time.Millisecond)
+	f.isDropped = func(from, to coin.ServerIndex, _ []byte) bool { return int(max(from, to)) > f.size.Quorum() }
+	f.runFor(3 * time.Second)
+	w := f.openFracturedWallet(1, targets)
+	returnTime := f.now + lossDuration
+	w.carryPacket = func(server coin.ServerIndex, _ int, deliver func()) {
+		if !targets.Has(server) || f.now >= returnTime {
+			deliver()
+		}
+	}
+	w.Start()
+	f.runFor(lossDuration)
+	if w.requestCounts[wire.OpTicket] < 3 {
+		t.Fatalf("the wallet sent %d proofs, expected several", w.requestCounts[wire.OpTicket])
+	}
+	f.awaitRepair(w, 4*time.Second)
+}
+
 // The whole transfer takes longer than a ticket lives.
 func TestNoTicketExpiresOnASlowLink(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"time"
+
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
@@ -9,6 +11,9 @@ import (
 
 // maxProofSendCount transmissions, with doubling timeouts, take most of a ticket's life.
 const maxProofSendCount = 6
+
+// maxSingleProofTimeout bounds the timeouts of one small request, unless the round trip needs more.
+const maxSingleProofTimeout = 2 * time.Second
 
 // completeTickets presents tickets. If they leave a coin uncovered, it first sends Merkle paths to the issuers that may
 // have its record without the AN. If the proofWindow has no capacity for p, it defers that coin to a later part.
@@ -55,6 +60,10 @@ func (p *part) sendProofs(
 	caller, window := p.run.rpc, p.run.target.proofWindow
 	e := &rpc.Exchange{Caller: caller, MaxSendCount: maxProofSendCount, Timeout: 2 * window.firstReplyDelay}
 	asked := caller.ChooseServers(issuers, firstCount)
+	// One datagram fills no queue. Its timeouts must not outlast an overload of its issuer, which has delayed others.
+	if issuers.Len() == 1 && len(p.coins) <= datagramPartCoins {
+		e.Timeout, e.MaxTimeout = min(e.Timeout, maxSingleProofTimeout), maxSingleProofTimeout
+	}
 	addCalls := func(servers quorum.Set) {
 		for issuer := range servers.Members() {
 			e.Add(issuer, requests[issuer])
