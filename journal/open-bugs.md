@@ -27,6 +27,7 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 
 | Case | Cause |
 |---|---|
+| `overload-after-reboots-drains-slowly` | Each payment with a forgotten vote needs queries, a new round and repairs, and [those do not yield enough](overload-ends-by-itself.md#what-remains). Generated overloads 1, 3, 6, 7 and 12 missed their limit. It runs only by name. |
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
 
 [Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.

@@ -38,7 +38,7 @@ Each is one run. Others changed the repairs and the links between the rows, so o
 | `six-at-peak` on 14 cores with admission alone: settled, s; payment p99, s; rounds left | 91; 35; 44,846 | 57; 8.8; 980 |
 | `six-at-peak` on 32 idle cores at 4066aed2 | | 99% healed in 7.9 s, and all in 33.5. The p99 of each second was within twice the quiet 146 ms from 6 s after the restore. |
 | Generated seeds 77105 and 77106, settled, s; before on 16 cores, after on 32 | 17.9 and 6.9 | 4.6 and 3.0, within their targets |
-| Seed 77101, likewise | 7.2 | 99% in 1.9 s. Seven coins had not healed after 14 s. |
+| Seed 77101, likewise | 7.2 | 99% in 1.9 s. Seven coins had not healed after 14 s; [a later run](storm-regulators.md#waits-that-generated-workloads-found) showed such a wait. |
 | `peak` for 15 s on 32 idle cores: p99, ms; servers' CPU time, s | 17.7; 160 | 17.4; 154 |
 
 ## Timeouts

@@ -65,6 +65,7 @@ At 0.5 times the capacity or less, seeds 21 to 40 met every limit (fc0b079). Wit
 The estimate of the remaining work counts every payment as one on the fast path, which is too little for a fenced one. The limit was left as it is.
 
 Without service times, 320 of 321 fresh seeds from 3,000 on met the settle target at 0c401d3. Seed 3081, with a flapping distant region, took 9.55 s against 8.9: one wallet was silent for 3.3 s after a relay's answer.
+[Later runs](storm-regulators.md#waits-that-generated-workloads-found) of it and of 7006 met their targets.
 
 ## Ten generated workloads on real processes
 
