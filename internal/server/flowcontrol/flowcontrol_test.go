@@ -42,7 +42,8 @@ func (q *pacedQueue) runFor(duration time.Duration) (utilization float64, maxDel
 		q.delays, maxDelay = append(q.delays, delay), max(maxDelay, delay)
 		measured := q.delays[max(len(q.delays)-1-int(q.roundTrip/tickInterval), 0)]
 		links := buildLinks(relay.LinkDelay{RoundTrip: q.roundTrip, Queueing: measured, PeerQueueing: measured, Repair: wire.RepairStatus{IsBacklogged: true}})
-		for q.pacer.Update(q.signal.Measure(&links, peers, WalletDelay{}, q.now), 1, q.now); q.pacer.HasCredit(); q.length++ {
+		q.pacer.Update(q.signal.Measure(&links, peers, WalletDelay{}, q.now), 1, q.now)
+		for ; q.pacer.HasCredit(); q.length++ {
 			q.pacer.Spend(1)
 		}
 		servedCount := min(q.length, q.capacity*tickInterval.Seconds())
