@@ -36,10 +36,11 @@ func (w *Wallet) finishTransfer(ctx context.Context, id uint64) (TransferResult,
 	if err := cmp.Or(w.store.Sync(), payee.store.Sync()); err != nil {
 		return received, err
 	}
+	hasLostAll := received.Taken+received.Invalid == received.SumAmount()
 	switch {
 	case received.Err() == nil || received.Pending > 0:
 		return received, received.Err()
-	case received.Refund != nil, received.Taken+received.Invalid == received.SumAmount() && !w.mayHaveForgotten(id, payee):
+	case received.Refund != nil, hasLostAll && !w.mayHaveForgotten(id, payee):
 		return received, fmt.Errorf("%w, except for coins that a copy of the payer has spent: %s", ErrTransferReturned,
 			received.findCoinError().Error())
 	default:
@@ -135,7 +136,8 @@ func (w *Wallet) takeBackSend(ctx context.Context, send *operation.Record, reaso
 	case result.Saved+result.AlreadyReceived < result.SumAmount():
 		return explainLoss(result, "the payer has sent")
 	default:
-		return fmt.Errorf("%w: %s; the payer has every coin back; use a new key to try again", ErrTransferReturned, reason)
+		return fmt.Errorf("%w: %s; the payer has every coin back; use a new key to try again", ErrTransferReturned,
+			reason)
 	}
 }
 
@@ -151,7 +153,8 @@ func (w *Wallet) deliverOpenSends(ctx context.Context) (hasAny bool) {
 	for _, send := range sends {
 		_, _, err := w.deliverSend(ctx, send.ID)
 		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrNotExist) || errors.Is(err, ErrCorrupt) {
-			slog.Warn("a transfer between accounts waits for the operator", "wallet", w.ID(), "id", send.ID, "error", err)
+			slog.Warn("a transfer between accounts waits for the operator",
+				"wallet", w.ID(), "id", send.ID, "error", err)
 		}
 	}
 	return len(sends) > 0 || listErr != nil

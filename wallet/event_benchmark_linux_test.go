@@ -78,6 +78,11 @@ func payInHost(ctx context.Context, host *wallet.Host, payer, payee, key string)
 	must(0, must(must(host.Wallet(payee)).Receive(ctx, request)).Err())
 }
 
+// transferInHost is payInHost with one call.
+func transferInHost(ctx context.Context, host *wallet.Host, payer, payee, key string) {
+	must(host.Transfer(ctx, wallet.TransferRequest{From: payer, To: payee, Amount: 1, IdempotencyKey: key}))
+}
+
 // measurePayments has pairCount pairs of accounts call pay back and forth for 8 s, which includes checks for claims.
 func measurePayments(b *testing.B, pairCount int, prepare func(*wallet.Host) (stop func()),
 	pay func(ctx context.Context, host *wallet.Host, payer, payee, key string),
@@ -90,7 +95,8 @@ func measurePayments(b *testing.B, pairCount int, prepare func(*wallet.Host) (st
 	for index := range pairCount {
 		payment := must(funder.Send(b.Context(), wallet.SendRequest{Count: 1})).Payment
 		must(host.CreateWallet(b.Context(), fmt.Sprint(2*index+1)))
-		must(must(host.CreateWallet(b.Context(), fmt.Sprint(2*index))).Receive(b.Context(), wallet.ReceiveRequest{Payment: payment}))
+		must(must(host.CreateWallet(b.Context(), fmt.Sprint(2*index))).Receive(b.Context(),
+			wallet.ReceiveRequest{Payment: payment}))
 	}
 	go func() { _ = host.Run(b.Context()) }() // It ends with the host.
 	defer prepare(host)()
@@ -118,15 +124,15 @@ func measurePayments(b *testing.B, pairCount int, prepare func(*wallet.Host) (st
 func BenchmarkHostPayments(b *testing.B) {
 	withoutWebhook := func(*wallet.Host) func() { return func() {} }
 	for _, pairCount := range []int{1, 256} {
-		b.Run(fmt.Sprint(pairCount, "/plain"), func(b *testing.B) { measurePayments(b, pairCount, withoutWebhook, payInHost) })
+		b.Run(fmt.Sprint(pairCount, "/plain"),
+			func(b *testing.B) { measurePayments(b, pairCount, withoutWebhook, payInHost) })
 		b.Run(fmt.Sprint(pairCount, "/transfer"), func(b *testing.B) {
-			measurePayments(b, pairCount, withoutWebhook, func(ctx context.Context, host *wallet.Host, payer, payee, key string) {
-				must(host.Transfer(ctx, wallet.TransferRequest{From: payer, To: payee, Amount: 1, IdempotencyKey: key}))
-			})
+			measurePayments(b, pairCount, withoutWebhook, transferInHost)
 		})
 		for _, delay := range []time.Duration{0, 20 * time.Millisecond, time.Minute} {
 			b.Run(fmt.Sprint(pairCount, "/webhook-", delay), func(b *testing.B) {
-				measurePayments(b, pairCount, func(host *wallet.Host) func() { return startWebhook(b, host, delay) }, payInHost)
+				measurePayments(b, pairCount, func(host *wallet.Host) func() { return startWebhook(b, host, delay) },
+					payInHost)
 			})
 		}
 	}
@@ -139,8 +145,10 @@ func BenchmarkLargeTransfer(b *testing.B) {
 			host := must(wallet.CreateHost(b.Context(), createDirectory(), localFleet.Description, wallet.Options{}))
 			defer host.Close()
 			alice, bob := must(host.CreateWallet(b.Context(), "alice")), must(host.CreateWallet(b.Context(), "bob"))
-			reportDuration(b, "mint-s", func() { must(0, must(alice.Mint(b.Context(), buildMintRequest(count, "float"))).Err()) })
-			reportDuration(b, "transfer-s", func() { must(host.Transfer(b.Context(), buildTransfer("alice", "bob", count))) })
+			reportDuration(b, "mint-s",
+				func() { must(0, must(alice.Mint(b.Context(), buildMintRequest(count, "float"))).Err()) })
+			reportDuration(b, "transfer-s",
+				func() { must(host.Transfer(b.Context(), buildTransfer("alice", "bob", count))) })
 			reportDuration(b, "two-calls-s", func() {
 				payment := must(bob.Send(b.Context(), wallet.SendRequest{Count: count})).Payment
 				must(0, must(alice.Receive(b.Context(), wallet.ReceiveRequest{Payment: payment})).Err())

@@ -8,8 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"example.com/lodestone/internal/vfs"
+	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
 )
 
@@ -113,7 +116,8 @@ func TestRecoveryIsLoggedWithItsHorizon(t *testing.T) {
 }
 
 // startDelivery passes each attempt of log to attempts, and takes its result from results.
-func startDelivery(t *testing.T, log wallet.EventLog) (attempts chan wallet.EventPage, results chan error, stop func()) {
+func startDelivery(t *testing.T, log wallet.EventLog,
+) (attempts chan wallet.EventPage, results chan error, stop func()) {
 	attempts, results = make(chan wallet.EventPage), make(chan error)
 	ctx, cancel := context.WithCancel(t.Context())
 	finished := make(chan error)
@@ -176,7 +180,8 @@ func TestBatchOfTheLargestEventsStaysWithin1MiB(t *testing.T) {
 	const eventCount = 500
 	host := createTestHost(t, createDirectory())
 	w := must(host.CreateWallet(t.Context(), strings.Repeat("w", 64)))
-	requireError(t, w.AddEvents(eventCount, strings.Repeat("<", wallet.MaxIdempotencyKeySize-3), wallet.MaxOperationCoins), nil)
+	requireError(t, w.AddEvents(eventCount, strings.Repeat("<", wallet.MaxIdempotencyKeySize-3),
+		wallet.MaxOperationCoins), nil)
 	attempts, results, stop := startDelivery(t, host.EventLog())
 	defer stop()
 	batchCount := 0
@@ -188,4 +193,28 @@ func TestBatchOfTheLargestEventsStaysWithin1MiB(t *testing.T) {
 		results <- nil
 	}
 	requireEqual(t, "batch count", batchCount, 2)
+}
+
+func TestDeliveryContinuesAfterExpiredEventsAndShowsTheBreak(t *testing.T) {
+	directory := createDirectory()
+	requireError(t, createTestHost(t, directory).Close(), nil)
+	// The clock of the bubble is in the year 2000.
+	synctest.Test(t, func(t *testing.T) {
+		config := walletstore.Config{FS: vfs.OS, Directory: directory, IsHost: true}
+		database := must(walletstore.Open(t.Context(), config))
+		requireError(t, database.LoadCatalog(), nil)
+		database.NewStore(database.DeriveIdentity("old")).Create(nil)
+		requireError(t, database.Close(), nil)
+	})
+	host := must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+	defer host.Close()
+	expired := host.EventLog().GetLastCursor()
+	must(host.CreateWallet(t.Context(), "new"))
+	_, err := host.EventLog().Read(t.Context(), wallet.EventQuery{After: new(wallet.EventCursor)})
+	requireError(t, err, wallet.ErrEventCursorExpired)
+	attempts, _, stop := startDelivery(t, host.EventLog())
+	defer stop()
+	page := <-attempts
+	requireEqual(t, "cursor before the batch", page.After, expired)
+	requireEqual(t, "batch", formatEvents(page.Events), "new:wallet.created")
 }

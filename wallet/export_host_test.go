@@ -55,7 +55,8 @@ func (w *Wallet) AddEvents(count int, keyPrefix string, coinCount int) error {
 		for offset := range coins {
 			coins[offset].Coin = 1<<31 + coin.ID(coinCount*index+offset)
 		}
-		w.store.AddOperation(walletstore.Operation{Kind: walletstore.KindReceive, Key: fmt.Sprint(keyPrefix, index)}, coins)
+		w.store.AddOperation(walletstore.Operation{Kind: walletstore.KindReceive, Key: fmt.Sprint(keyPrefix, index)},
+			coins)
 		if (index+1)%100 != 0 {
 			continue
 		}

@@ -59,8 +59,8 @@ func (h *Host) Transfer(ctx context.Context, request TransferRequest) (AccountTr
 		return AccountTransfer{}, fmt.Errorf("transfer %d: %w", sent.ID, explainStoredTransfer(err))
 	}
 	return AccountTransfer{
-		ID: OperationID(sent.ID), ReceiveID: received.ID, Amount: request.Amount, Change: received.Saved - received.Kept,
-		IsRepeat: sent.IsRepeat, Unit: received.Unit,
+		ID: OperationID(sent.ID), ReceiveID: received.ID, Amount: request.Amount,
+		Change: received.Saved - received.Kept, IsRepeat: sent.IsRepeat, Unit: received.Unit,
 	}, nil
 }
 
@@ -110,7 +110,8 @@ func (h *Host) storeTransfer(ctx context.Context, request *TransferRequest) (*Wa
 		peer.RestoreID = payee.Gap().RestoreID
 	}
 	send := SendRequest{
-		Amount: request.Amount, MaxAmount: MaxAmount, IdempotencyKey: request.IdempotencyKey, RestoreID: request.RestoreID,
+		Amount: request.Amount, MaxAmount: MaxAmount,
+		IdempotencyKey: request.IdempotencyKey, RestoreID: request.RestoreID,
 	}
 	// A repeat does not depend on the payee's present state.
 	result, err := payer.runSend(ctx, send, peer, func() error {

@@ -16,12 +16,17 @@ import (
 	"example.com/lodestone/wallet"
 )
 
+func mintCoins(t *testing.T, w *wallet.Wallet, value, count int) {
+	keyPath := getDollarFleet().GetMintKeyPath()
+	request := wallet.MintRequest{KeyPath: keyPath, Amount: value * count, Denomination: value}
+	requireError(t, must(w.Mint(t.Context(), request)).Err(), nil)
+}
+
 // createAccount adds an account with one coin of each of values.
 func createAccount(t *testing.T, host *wallet.Host, id string, values ...int) *wallet.Wallet {
 	w := must(host.CreateWallet(t.Context(), id))
 	for _, value := range values {
-		request := wallet.MintRequest{KeyPath: getDollarFleet().GetMintKeyPath(), Amount: value, Denomination: value}
-		requireError(t, must(w.Mint(t.Context(), request)).Err(), nil)
+		mintCoins(t, w, value, 1)
 	}
 	return w
 }
@@ -87,8 +92,7 @@ func TestTransferIsWholeOrAbsentAfterACrashAtEveryWrite(t *testing.T) {
 	const maxOperationCount = 150
 	funder, request := createAccount(t, createDollarHost(t), "funder"), buildTransfer("payer", "payee", 1250)
 	for _, value := range []int{1000, 500, 200, 50} {
-		mint := wallet.MintRequest{KeyPath: getDollarFleet().GetMintKeyPath(), Amount: value * maxOperationCount, Denomination: value}
-		requireError(t, must(funder.Mint(t.Context(), mint)).Err(), nil)
+		mintCoins(t, funder, value, maxOperationCount)
 	}
 	first, operationCount := crashDuringTransfer(t, funder, request, 0)
 	// One host in each state finishes by itself, which takes seconds. The others get the repeat at once.
@@ -110,7 +114,8 @@ func TestTransferIsWholeOrAbsentAfterACrashAtEveryWrite(t *testing.T) {
 	for _, host := range hostsByState {
 		_, isStored := must(host.Wallet("payer")).FindOperation(request.IdempotencyKey)
 		expected := map[bool]string{false: "1500 250", true: "250 1500"}[isStored]
-		waitUntil(t, "the accounts have "+expected, func() bool { return formatBalances(host, "payer", "payee") == expected })
+		waitUntil(t, "the accounts have "+expected,
+			func() bool { return formatBalances(host, "payer", "payee") == expected })
 		requireWholeRepeat(t, host, request)
 	}
 }
@@ -133,16 +138,19 @@ func TestConcurrentTransfersWithOneKeyPayOnce(t *testing.T) {
 	}
 	calls.Wait()
 	for _, result := range results {
-		requireEqual(t, "IDs", [2]wallet.OperationID{result.ID, result.ReceiveID}, [2]wallet.OperationID{results[0].ID, results[0].ReceiveID})
+		requireEqual(t, "IDs", [2]wallet.OperationID{result.ID, result.ReceiveID},
+			[2]wallet.OperationID{results[0].ID, results[0].ReceiveID})
 	}
 	requireEqual(t, "balances", formatBalances(host, "alice", "bob"), "500 1000")
 	sent, received := must(alice.OperationByKey("invoice")), must(bob.Operation(results[0].ReceiveID))
-	requireEqual(t, "history", fmt.Sprintln(sent.Peer, sent.Taken, received.Peer, received.Saved), "bob 1000 alice 1000\n")
+	requireEqual(t, "history", fmt.Sprintln(sent.Peer, sent.Taken, received.Peer, received.Saved),
+		"bob 1000 alice 1000\n")
 
 	createAccount(t, host, "carol")
 	requireTransferError(t, host, buildTransfer("alice", "carol", 1000), wallet.ErrKeyReused)
 	requireTransferError(t, host, buildTransfer("alice", "bob", 500), wallet.ErrKeyReused)
-	_, err := alice.Send(t.Context(), wallet.SendRequest{Amount: 1000, MaxAmount: wallet.MaxAmount, IdempotencyKey: "invoice"})
+	_, err := alice.Send(t.Context(),
+		wallet.SendRequest{Amount: 1000, MaxAmount: wallet.MaxAmount, IdempotencyKey: "invoice"})
 	requireError(t, err, wallet.ErrKeyReused)
 	_, err = bob.Rotate(t.Context(), wallet.RotateRequest{IdempotencyKey: received.IdempotencyKey + "0"})
 	requireError(t, err, wallet.ErrInvalidRequest)
@@ -155,11 +163,16 @@ func TestRefusedTransferLeavesItsKeyFree(t *testing.T) {
 	createAccount(t, host, "closed")
 	requireError(t, host.CloseAccount("closed", wallet.CloseAccountOptions{}), nil)
 	for request, expected := range map[wallet.TransferRequest]error{
-		buildTransfer("alice", "bob", 0): wallet.ErrInvalidRequest, buildTransfer("alice", "alice", 500): wallet.ErrInvalidRequest,
-		buildTransfer("alice", "", 500): wallet.ErrInvalidRequest, {From: "alice", To: "bob", Amount: 500}: wallet.ErrInvalidRequest,
-		buildTransfer("alice", "missing", 500): wallet.ErrNotExist, buildTransfer("missing", "bob", 500): wallet.ErrNotExist,
-		buildTransfer("alice", "closed", 500): wallet.ErrAccountClosed, buildTransfer("closed", "bob", 500): wallet.ErrAccountClosed,
-		buildTransfer("alice", "bob", 501): wallet.ErrInsufficientCoins, buildTransfer("alice", "bob", 499): wallet.ErrNoChange,
+		buildTransfer("alice", "bob", 0):        wallet.ErrInvalidRequest,
+		buildTransfer("alice", "alice", 500):    wallet.ErrInvalidRequest,
+		buildTransfer("alice", "", 500):         wallet.ErrInvalidRequest,
+		{From: "alice", To: "bob", Amount: 500}: wallet.ErrInvalidRequest,
+		buildTransfer("alice", "missing", 500):  wallet.ErrNotExist,
+		buildTransfer("missing", "bob", 500):    wallet.ErrNotExist,
+		buildTransfer("alice", "closed", 500):   wallet.ErrAccountClosed,
+		buildTransfer("closed", "bob", 500):     wallet.ErrAccountClosed,
+		buildTransfer("alice", "bob", 501):      wallet.ErrInsufficientCoins,
+		buildTransfer("alice", "bob", 499):      wallet.ErrNoChange,
 	} {
 		requireTransferError(t, host, request, expected)
 	}
@@ -240,7 +253,7 @@ func TestTransferOfACoinThatACopyHasSpentIsReturned(t *testing.T) {
 	must(wallet.Restore(t.Context(), directory, must(alice.ExportAccount()), wallet.RestoreOptions{}))
 	export := rotateRestoredCoins(t, openTestWallet(t, directory).Wallet)
 	requireEqual(t, "amount of the copy", export.Balance().Owned, 700)
-	must(alice.Mint(t.Context(), wallet.MintRequest{KeyPath: getDollarFleet().GetMintKeyPath(), Amount: 50, Denomination: 50}))
+	mintCoins(t, alice, 50, 1)
 	requireTransferError(t, host, buildTransfer("alice", "bob", 750), wallet.ErrTransferReturned)
 	requireEqual(t, "balance of the payee", formatBalances(host, "bob"), "0")
 	requireEqual(t, "owned amount of the payer", alice.Balance().Owned, 50)

@@ -49,7 +49,8 @@ func TestRequestIsSignedByEachSecretOfTheReplacedFile(t *testing.T) {
 		var expected []string
 		for _, key := range keys {
 			mac := hmac.New(sha256.New, []byte(key))
-			fmt.Fprintf(mac, "%s.%s.%s", request.Header.Get("Webhook-Id"), request.Header.Get("Webhook-Timestamp"), body)
+			fmt.Fprintf(mac, "%s.%s.%s", request.Header.Get("Webhook-Id"), request.Header.Get("Webhook-Timestamp"),
+				body)
 			expected = append(expected, "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
 		}
 		isSigned := request.Header.Get("Webhook-Signature") == strings.Join(expected, " ")
@@ -86,7 +87,8 @@ func TestUnsafeURLIsRefused(t *testing.T) {
 		"", "shop.example/hidden", "ftp://localhost/hidden", "http://shop.example/hidden",
 		"https://user:hidden@shop.example/", "https:///hidden", "https://shop.example/hidden\n",
 	} {
-		if err := webhook.CheckURL(url); !errors.Is(err, wallet.ErrInvalidRequest) || strings.Contains(err.Error(), "hidden") {
+		if err := webhook.CheckURL(url); !errors.Is(err, wallet.ErrInvalidRequest) ||
+			strings.Contains(err.Error(), "hidden") {
 			t.Errorf("URL %q has error %v, expected ErrInvalidRequest without the URL", url, err)
 		}
 	}
@@ -100,12 +102,14 @@ func TestUnsafeURLIsRefused(t *testing.T) {
 func TestUnsafeSecretFileIsRefused(t *testing.T) {
 	path, valid := filepath.Join(t.TempDir(), "webhook.secret"), formatSecret(strings.Repeat("a", 32))
 	for content, mode := range map[string]os.FileMode{
-		valid: 0o604, "": 0o600, valid[len("whsec_"):]: 0o600, formatSecret("aaaaaa"): 0o600, valid + "whsec_YWFh!": 0o600,
+		valid: 0o604, "": 0o600, valid[len("whsec_"):]: 0o600, formatSecret("aaaaaa"): 0o600,
+		valid + "whsec_YWFh!": 0o600,
 	} {
 		writeFile(t, path, content, mode)
 		_, err := webhook.LoadOrCreateSecrets(path)
 		if !errors.Is(err, webhook.ErrInvalidSecret) || strings.Contains(err.Error(), "YWFh") {
-			t.Errorf("content %q with mode %o has error %v, expected ErrInvalidSecret without the content", content, mode, err)
+			t.Errorf("content %q with mode %o has error %v, expected ErrInvalidSecret without the content", content,
+				mode, err)
 		}
 	}
 }

@@ -21,7 +21,7 @@ const restoredServer = 7
 
 var dollars = fleet.Unit{Name: "USD", Decimals: 2}
 
-// day is one run of the story.
+// day is one run of the scenario.
 type day struct {
 	deployment
 	output        io.Writer
@@ -216,7 +216,8 @@ func (d *day) reconcile(ctx context.Context) error {
 	}
 	for _, account := range []string{shopAccount, supplierAccount} {
 		var balance wallet.Balance
-		err := d.administrator.call(ctx, request{method: http.MethodGet, path: "/wallets/" + account + "/v1/balance"}, &balance)
+		path := "/wallets/" + account + "/v1/balance"
+		err := d.administrator.call(ctx, request{method: http.MethodGet, path: path}, &balance)
 		if err != nil {
 			return err
 		} else if balance.Owned != s.balances[account] || balance.Sent != 0 {

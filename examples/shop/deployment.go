@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -60,7 +61,8 @@ func (d *deployment) start(ctx context.Context, webhookURL, webhookSecret string
 	if err := d.runCommand(ctx, "wallet move-to-database --dir host-1 --database", d.databaseURL); err != nil {
 		return err
 	}
-	err = errors.Join(d.writeFile("webhook.secret", webhookSecret), os.Mkdir(filepath.Join(d.directory, "host-2"), 0o700))
+	err = errors.Join(d.writeFile("webhook.secret", webhookSecret),
+		os.Mkdir(filepath.Join(d.directory, "host-2"), 0o700))
 	for _, name := range []string{"host.key", "fleet.toml", "api.token", "metrics.token", "backup.token"} {
 		content, readErr := d.readFile("host-1/" + name)
 		err = errors.Join(err, readErr, d.writeFile("host-2/"+name, content))
@@ -100,7 +102,7 @@ func (d *deployment) startDaemon(directory, webhookURL string) error {
 // killActiveDaemon ends the daemon that serves with SIGKILL.
 func (d *deployment) killActiveDaemon(ctx context.Context) error {
 	for index, url := range d.urls {
-		if (client{}).send(ctx, url, request{method: "GET", path: "/readyz"}, new(any)) == nil {
+		if (client{}).send(ctx, url, request{method: http.MethodGet, path: "/readyz"}, new(any)) == nil {
 			return d.daemons[index].Process.Kill()
 		}
 	}

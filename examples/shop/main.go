@@ -1,8 +1,8 @@
 // Command shop runs a small shop for one day on a local fleet: it takes an order with change, refunds a part, pays a
 // supplier, and reconciles from webhooks. Meanwhile its host fails over, and a server is restored from a snapshot.
 //
-// shop.go, client.go and books.go are what a shop would write. deployment.go and day.go stand in for its operators,
-// its customer and its bad luck. See README.md.
+// shop.go, client.go and books.go are what a shop would write. deployment.go and day.go simulate its operators,
+// its customer and the faults. See README.md.
 package main
 
 import (

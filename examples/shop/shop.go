@@ -54,7 +54,8 @@ func (s *shop) takeOrder(ctx context.Context, order document, payment string) (r
 // payRefund returns a payment for the customer.
 func (s *shop) payRefund(ctx context.Context, refund document) (payment string, err error) {
 	var result struct{ Payment string }
-	err = s.backOffice.call(ctx, refund.buildRequest(shopPath+"/send", map[string]int{"amount": refund.amount}), &result)
+	body := map[string]int{"amount": refund.amount}
+	err = s.backOffice.call(ctx, refund.buildRequest(shopPath+"/send", body), &result)
 	return result.Payment, err
 }
 

@@ -11,11 +11,12 @@ import (
 	"example.com/lodestone/internal/walletapi"
 )
 
-func (h *testHost) issueScopedToken(walletID, scopes string) string {
+func (h *testHost) issueScopedToken(scopes string) string {
 	h.t.Helper()
 	var issued struct{ Token string }
-	request := "POST /v1/wallets/" + walletID + `/token {"scopes":[` + scopes + "]}"
-	requireNoError(h.t, json.Unmarshal([]byte(h.requireResponse(administratorToken, request, http.StatusOK, scopes)), &issued))
+	request := `POST /v1/wallets/alice/token {"scopes":[` + scopes + "]}"
+	requireNoError(h.t, json.Unmarshal([]byte(h.requireResponse(administratorToken, request, http.StatusOK, scopes)),
+		&issued))
 	return issued.Token
 }
 
@@ -36,7 +37,8 @@ func (h *testHost) listOpenRoutes(token, prefix string) (routes []string) {
 
 func TestEachScopeOpensExactlyItsRoutes(t *testing.T) {
 	h := createTestHost(t)
-	h.files.ReadToken, h.files.ReceiveToken, h.files.SendToken = h.directory+"/read", h.directory+"/receive", h.directory+"/send"
+	h.files.ReadToken, h.files.ReceiveToken, h.files.SendToken = h.directory+"/read", h.directory+"/receive",
+		h.directory+"/send"
 	h.start()
 	shared := []string{"/gap", "/openapi.yaml"}
 	for scope, expected := range map[string][]string{
@@ -44,7 +46,7 @@ func TestEachScopeOpensExactlyItsRoutes(t *testing.T) {
 		"receive": {"/preview", "/receive"},
 		"send":    {"/send", "/payments/{id}", "/transfer", "/cancel", "/rotate", "/gap/acknowledge"},
 	} {
-		own, daemon := h.issueScopedToken("alice", `"`+scope+`"`), strings.TrimSpace(string(readFile(t, h.directory+"/"+scope)))
+		own, daemon := h.issueScopedToken(`"`+scope+`"`), strings.TrimSpace(string(readFile(t, h.directory+"/"+scope)))
 		requireSameElements(t, h.listOpenRoutes(own, "/wallets/alice"), slices.Concat(expected, shared))
 		requireSameElements(t, h.listOpenRoutes(daemon, "/wallets/bob"), slices.Concat(expected, shared))
 		for _, prefix := range []string{"", "/wallets/bob", "/closed-accounts/alice", "/wallets/scoped%2Falice%2F1"} {
@@ -66,20 +68,21 @@ func TestScopedTokenCannotWidenItselfAndEndsWithItsReplacement(t *testing.T) {
 	h := startTestHost(t)
 	h.idempotencyKey = "order"
 	const send, balance = `POST /wallets/alice/v1/send {"count":1}`, "GET /wallets/alice/v1/balance"
-	checkout, reader := h.issueScopedToken("alice", `"read","receive"`), h.issueScopedToken("alice", `"read"`)
+	checkout, reader := h.issueScopedToken(`"read","receive"`), h.issueScopedToken(`"read"`)
 	h.requireResponse(checkout, send, http.StatusForbidden, "the token has read and receive, expected send")
 	secret := strings.TrimPrefix(checkout, "read.receive.")
 	for _, forged := range []string{secret, "send." + secret, "read.receive.send." + secret, "receive.read." + secret} {
 		h.requireResponse(forged, send, http.StatusUnauthorized, "unauthorized")
 	}
 	for _, scopes := range []string{"", `"write"`, `"read",""`} {
-		h.requireResponse(administratorToken, `POST /v1/wallets/alice/token {"scopes":[`+scopes+"]}", http.StatusBadRequest, "scopes")
+		h.requireResponse(administratorToken, `POST /v1/wallets/alice/token {"scopes":[`+scopes+"]}",
+			http.StatusBadRequest, "scopes")
 	}
 	h.stop()
 	older := readFile(t, h.directory+"/tokens.db")
 	h.start()
 	h.requireResponse(checkout, balance, http.StatusOK, `"owned":8`)
-	h.issueScopedToken("alice", `"read","receive"`)
+	h.issueScopedToken(`"read","receive"`)
 	h.requireResponse(checkout, balance, http.StatusUnauthorized, "unauthorized")
 	h.stop()
 	requireNoError(t, os.WriteFile(h.directory+"/tokens.db", older, 0o600))
@@ -97,7 +100,7 @@ func TestNothingThatReadShowsContainsAPayment(t *testing.T) {
 	}
 	body := h.requireResponse(h.tokens["alice"], `POST /wallets/alice/v1/send {"count":1}`, http.StatusOK, "payment")
 	requireNoError(t, json.Unmarshal([]byte(body), &sent))
-	reader := h.issueScopedToken("alice", `"read"`)
+	reader := h.issueScopedToken(`"read"`)
 	shown := h.requireResponse(administratorToken, "GET /v1/event-log", http.StatusOK, `"idempotency_key":"order"`)
 	for _, path := range []string{"history", "history/" + sent.ID.String(), "lookup?idempotency_key=order", "coins"} {
 		shown += h.requireResponse(reader, "GET /wallets/alice/v1/"+path, http.StatusOK, `"id"`)
@@ -105,5 +108,6 @@ func TestNothingThatReadShowsContainsAPayment(t *testing.T) {
 	if strings.Contains(shown, "lodestone-payment") || strings.Contains(shown, sent.Payment[100:120]) {
 		t.Errorf("the responses contain a payment: %s", shown)
 	}
-	h.requireResponse(reader, "GET /wallets/alice/v1/payments/"+sent.ID.String(), http.StatusForbidden, "insufficient_scope")
+	h.requireResponse(reader, "GET /wallets/alice/v1/payments/"+sent.ID.String(), http.StatusForbidden,
+		"insufficient_scope")
 }

@@ -2,9 +2,6 @@ package walletapi
 
 import (
 	"cmp"
-	"context"
-	"errors"
-	"fmt"
 	"net/http"
 
 	"example.com/lodestone/wallet"
@@ -49,11 +46,6 @@ func (c *call) transferCoins() (result wallet.AccountTransfer, err error) {
 	if err := c.reservePayment(cmp.Or(stored.DistinctCoins, coinCount)); err != nil {
 		return result, err
 	}
-	return callWithTimeout(c, func(ctx context.Context, request wallet.TransferRequest) (wallet.AccountTransfer, error) {
-		result, err := c.host.Transfer(ctx, request)
-		if errors.Is(err, wallet.ErrNotExist) {
-			err = fmt.Errorf("%w: no wallet has the ID %.64q", wallet.ErrNotFound, request.To)
-		}
-		return result, err
-	}, request)
+	result, err = callWithTimeout(c, c.host.Transfer, request)
+	return result, convertMissingWallet(request.To, err)
 }

@@ -84,7 +84,8 @@ func TestEveryPageSizeGivesTheEventsOfALargeCommitOnce(t *testing.T) {
 	for _, pageSize := range []int{1, 7, sendCount, 2 * sendCount} {
 		events, err := readEventsInPages(store.database, EventCursor{}, pageSize)
 		if err != nil || len(events) != sendCount || events[0].Cursor.nonce == events[sendCount-1].Cursor.nonce {
-			t.Fatalf("pages of %d give %d events and error %v, expected %d in several rows", pageSize, len(events), err, sendCount)
+			t.Fatalf("pages of %d give %d events and error %v, expected %d in several rows", pageSize, len(events),
+				err, sendCount)
 		}
 		for index, event := range events {
 			if event.Operation.Key != fmt.Sprint(index) {
@@ -169,7 +170,8 @@ func TestDamagedEventLogSkipsNoEventAndStopsNoPayment(t *testing.T) {
 	source := buildConfig(t)
 	olderVersions := storeKeyedSends(t, sendCount, createStore(t, source))
 	var refusedReadCount int
-	for damage, content := range filedamage.ListCopies(readFile(t, source.getPath(databaseFileName)), olderVersions, 1, 1) {
+	original := readFile(t, source.getPath(databaseFileName))
+	for damage, content := range filedamage.ListCopies(original, olderVersions, 1, 1) {
 		database, err := Open(t.Context(), buildMemoryConfig(t, source, content))
 		if err != nil {
 			continue

@@ -36,10 +36,12 @@ func runAccountMint(command *cobra.Command, arguments []string) (err error) {
 	return useHostCaller(command, arguments[0], func(caller hostCaller, unit fleet.Unit, amount int) (err error) {
 		request.Amount = amount
 		if command.Flags().Changed(denominationFlag) {
-			request.Denomination, err = parseUnitAmount(command, unit, "--"+denominationFlag, getString(command, denominationFlag))
+			request.Denomination, err = parseUnitAmount(command, unit, "--"+denominationFlag,
+				getString(command, denominationFlag))
 		}
 		if err == nil {
-			question := fmt.Sprintf("Create %s in account %.64q? A coin cannot be destroyed.", unit.FormatAmount(amount), id)
+			question := fmt.Sprintf("Create %s in account %.64q? A coin cannot be destroyed.",
+				unit.FormatAmount(amount), id)
 			err = cli.Confirm(command, question)
 		}
 		if err != nil {
@@ -49,6 +51,7 @@ func runAccountMint(command *cobra.Command, arguments []string) (err error) {
 		if len(result.Coins) == 0 {
 			return err
 		}
-		return cmp.Or(cli.PrintResult(command, result, func(text *bytes.Buffer) { writeTransfer(text, "Minted", result) }), err)
+		writeText := func(text *bytes.Buffer) { writeTransfer(text, "Minted", result) }
+		return cmp.Or(cli.PrintResult(command, result, writeText), err)
 	})
 }

@@ -19,7 +19,7 @@ func newTransferCommand() *cobra.Command {
 		Long: `Move exactly AMOUNT from one account of a host to another, whole or not at all. It also works
 while 'wallet serve' runs. If the command is killed or exits with 3, the same command line
 gives the outcome, and a daemon finishes the transfer by itself.` + amountHelp,
-		Example:           "  lodestone wallet transfer 12.50 --from shop --to supplier --idempotency-key invoice-17 --dir host",
+		Example:           "  lodestone wallet transfer 12.50 --from shop --to supplier --idempotency-key inv-17",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: mapErrors(func(command *cobra.Command, arguments []string) (err error) {
@@ -46,7 +46,8 @@ gives the outcome, and a daemon finishes the transfer by itself.` + amountHelp,
 	return command
 }
 
-func runAccountTransfer(command *cobra.Command, caller hostCaller, unit fleet.Unit, request wallet.TransferRequest) error {
+func runAccountTransfer(command *cobra.Command, caller hostCaller, unit fleet.Unit, request wallet.TransferRequest,
+) error {
 	subject := fmt.Sprintf("%s from %.64q to %.64q", unit.FormatAmount(request.Amount), request.From, request.To)
 	if err := cli.Confirm(command, "Transfer "+subject+"?"); err != nil {
 		return err

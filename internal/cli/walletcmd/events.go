@@ -58,12 +58,13 @@ func findDaemon(command *cobra.Command) (daemon walletapi.Daemon, isRunning bool
 func readEvents(command *cobra.Command, query wallet.EventQuery) (page wallet.EventPage, err error) {
 	after, hasAfter := getString(command, afterFlag), command.Flags().Changed(afterFlag)
 	if daemon, isRunning := findDaemon(command); isRunning {
-		parameters := url.Values{"limit": {strconv.Itoa(query.Limit)}, "wait_ms": {fmt.Sprint(query.Wait.Milliseconds())}}
+		parameters := url.Values{"limit": {strconv.Itoa(query.Limit)}}
+		parameters.Set("wait_ms", fmt.Sprint(query.Wait.Milliseconds()))
 		if hasAfter {
 			parameters.Set("after", after)
 		}
-		request := walletapi.DaemonRequest{Method: http.MethodGet, Path: walletapi.EventLogPath + "?" + parameters.Encode()}
-		err = daemon.Call(command.Context(), request, &page)
+		path := walletapi.EventLogPath + "?" + parameters.Encode()
+		err = daemon.Call(command.Context(), walletapi.DaemonRequest{Method: http.MethodGet, Path: path}, &page)
 		return page, err
 	}
 	err = useWalletOrHost(command, func(opened walletOrHost, _ string) error {
@@ -109,6 +110,7 @@ func describeEvent(event wallet.LogEvent, unit fleet.Unit) string {
 	case recovery.HorizonTime.IsZero():
 		return fmt.Sprintf("server %d may lack any coin", recovery.Server)
 	default:
-		return fmt.Sprintf("server %d may lack the coins since %s", recovery.Server, recovery.HorizonTime.Format(time.DateTime))
+		return fmt.Sprintf("server %d may lack the coins since %s", recovery.Server,
+			recovery.HorizonTime.Format(time.DateTime))
 	}
 }

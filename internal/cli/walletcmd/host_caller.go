@@ -19,7 +19,8 @@ type hostCaller interface {
 	getUnit(ctx context.Context) (fleet.Unit, error)
 	transfer(ctx context.Context, timeout time.Duration, request wallet.TransferRequest) (wallet.AccountTransfer, error)
 	// mint returns an error unless every coin is saved.
-	mint(ctx context.Context, timeout time.Duration, id string, request wallet.MintRequest) (wallet.TransferResult, error)
+	mint(ctx context.Context, timeout time.Duration, id string, request wallet.MintRequest,
+	) (wallet.TransferResult, error)
 }
 
 // useHostCaller calls use with the daemon of --dir, or else with the opened host, and with the amount in amountText.
@@ -83,7 +84,8 @@ type daemonCaller struct{ daemon walletapi.Daemon }
 
 func (d daemonCaller) getUnit(ctx context.Context) (fleet.Unit, error) {
 	var balance wallet.HostBalance
-	err := d.daemon.Call(ctx, walletapi.DaemonRequest{Method: http.MethodGet, Path: walletapi.HostBalancePath}, &balance)
+	request := walletapi.DaemonRequest{Method: http.MethodGet, Path: walletapi.HostBalancePath}
+	err := d.daemon.Call(ctx, request, &balance)
 	return balance.Unit, err
 }
 
