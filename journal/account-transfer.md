@@ -38,4 +38,9 @@ Now one host in each state finishes by itself, and the others by a repeat.
 
 ## Measurements
 
-MEASUREMENTS
+`BenchmarkHostPayments`, 256 pairs of accounts, a host and 25 servers on 14 cores of a shared machine, medians and ranges of three interleaved runs:
+
+| Payment | Payments a second | CPU µs a payment | Median latency |
+|---|---|---|---|
+| Send, then receive | 2,831 (2,732 to 3,181) | 1,058 | 78 ms |
+| Transfer | 2,744 (2,196 to 2,954) | 1,225 | 82 ms |

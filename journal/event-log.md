@@ -56,4 +56,21 @@ The URL and the secret are flags, and not rows that an API sets. That keeps a to
 
 ## Measurements
 
-MEASUREMENTS
+`BenchmarkHostPayments` runs a host and 25 servers on 14 cores of a shared machine. A payment is a send and a receive, and makes three events.
+With 256 pairs of accounts, three interleaved runs gave these medians and ranges:
+
+| Host | Payments a second | CPU µs a payment | Events undelivered at the end |
+|---|---|---|---|
+| Before the log | 2,403 (2,199 to 2,913) | 1,090 | |
+| With the log | 2,831 (2,732 to 3,181) | 1,058 | |
+| Receiver answers in 20 ms | 2,778 (2,558 to 3,218) | 1,071 | 774 to 1,224 of about 70,000 |
+| Receiver never answers | 2,914 (2,610 to 3,398) | 1,004 | all |
+
+The ranges overlap, so these runs show no cost of the log or of a webhook, and no gain.
+
+`BenchmarkEventLog`, one run with batches of 256:
+
+| Events in the log | Open | First page | Read all | Deliver all |
+|---|---|---|---|---|
+| 1,000 | 5.9 ms | 0.15 ms | 1.8 ms | 0.13 s |
+| 1,000,000 | 5.4 ms | 0.17 ms | 2.0 s | 9.9 s |

@@ -227,6 +227,7 @@ func TestHostLosesNothingInFailoversUnderLoad(t *testing.T) {
 	h, payer := f.createHost(), f.newWallet()
 	h.moveToDatabase(primary.GetURL(replica))
 	standbyDirectory := h.createStandbyDirectory()
+	receiver := h.startWebhookReceiver()
 	h.startDaemon(h.directory)
 	h.startDaemon(standbyDirectory)
 	payer.saveNewCoins(1)
@@ -260,6 +261,7 @@ func TestHostLosesNothingInFailoversUnderLoad(t *testing.T) {
 		h.waitForActiveDaemon(h.listDaemons()...)
 	})
 	load.stopAndCheck()
+	receiver.waitForWholeLog(h)
 	stale.token = h.administratorToken
 	h.requireCode(stale.buildRead("lookup?idempotency_key=stale"), "not_found")
 }
@@ -281,6 +283,7 @@ func TestLostCommitsBeginAGapAndSuspendTheTokens(t *testing.T) {
 	lost := h.createFundedAccount("bob", payer, 1)
 	_, err = h.replaceToken(revoked.id)
 	requireNoError(t, err)
+	_, lostCursor := h.readEventLog()
 	h.stopDaemon(first)
 	primary.Crash()
 	replica.Start()
@@ -307,6 +310,12 @@ func TestLostCommitsBeginAGapAndSuspendTheTokens(t *testing.T) {
 	h.requireCode(revoked.buildRead("balance"), "unauthorized")
 	h.administer("POST /v1/host/rotate", `{"restored":true}`)
 	h.requireCode(alice.buildSend("forgotten", 1), "outcome_unknown")
+	readAfterLostEvent := hostRequest{line: "GET /v1/event-log?after=" + lostCursor.String(), token: h.administratorToken}
+	h.requireCode(readAfterLostEvent, "unknown_cursor")
+	events, _ := h.readEventLog()
+	if !slices.ContainsFunc(events, func(event wallet.LogEvent) bool { return event.Type == wallet.LogGapOpened }) {
+		t.Errorf("none of the %d events has the type %s", len(events), wallet.LogGapOpened)
+	}
 	for account, expected := range map[hostedAccount]int{alice: 2, lost: 1} {
 		if owned := h.requireCode(account.buildRead("balance"), "").Owned; owned != expected {
 			t.Errorf("%s owns %d coins, expected %d", account.id, owned, expected)

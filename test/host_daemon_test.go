@@ -22,6 +22,7 @@ import (
 
 	"example.com/lodestone/internal/cli"
 	"example.com/lodestone/internal/testenv"
+	"example.com/lodestone/wallet"
 )
 
 // hostDaemon is a process of 'wallet serve'.
@@ -36,6 +37,7 @@ type testHost struct {
 	directory string
 	// databaseFlags is empty for a host in a file.
 	databaseFlags      []string
+	webhookFlags       []string
 	administratorToken string
 	client             *http.Client
 	// attemptTimeout is how long the client waits for a daemon, which may be paused, before it tries another.
@@ -66,6 +68,7 @@ type hostResponse struct {
 	IsOpen          bool              `json:"is_open"`
 	TokensSuspended bool              `json:"tokens_suspended"`
 	Operations      []storedOperation `json:"operations"`
+	Events          []wallet.LogEvent `json:"events"`
 }
 
 type storedOperation struct {
@@ -113,7 +116,8 @@ func (h *testHost) createStandbyDirectory() string {
 func (h *testHost) startDaemon(directory string) *hostDaemon {
 	t := h.f.t
 	arguments := []string{"wallet", "serve", "--json", "--listen", "127.0.0.1:0", "--dir", directory}
-	d := &hostDaemon{directory: directory, command: exec.Command(binaryPath, append(arguments, h.databaseFlags...)...)}
+	arguments = slices.Concat(arguments, h.databaseFlags, h.webhookFlags)
+	d := &hostDaemon{directory: directory, command: exec.Command(binaryPath, arguments...)}
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	requireNoError(t, err)
 	defer log.Close()
