@@ -39,7 +39,32 @@ Commits now start at least 2 ms apart. A commit after a pause does not wait.
 
 ## Page faults
 
-A storm grows the Go heap by hundreds of megabytes, and a VM's faults are slow. They took 8 and 19% of a core on the restored server in two runs, and under 6% once the heap had huge pages.
+A storm grows the Go heap by hundreds of megabytes, and a VM's faults are slow. They took 8 and 19% of a core on the restored server in two runs, and 2 and 4% in two runs with huge pages for the heap.
 
-[An earlier test](storm-target.md) gained 5 to 12% from huge pages, and dropped them because Go cannot ask for them. The server now allocates one untouched block at its start, advises it, and frees it.
+[An earlier test](storm-target.md) gained 5 to 12% from huge pages, and dropped them because Go cannot ask for them. The server now allocates untouched blocks at its start, advises them, and frees them.
 The runtime reuses those addresses, and the advice stays.
+
+**The first version advised every server.** An idle one then took 108 MB instead of 46, since the links' unused buffers became resident, and a local fleet on two cores started in 8 s instead of 4.
+Only a table of four million coins or more gets the advice now.
+That version also took one block of 768 MiB. After any collection the runtime cleared all of it, which took 0.7 s in a scratch program, so the blocks now have 16 MiB.
+
+## More threads for the installs
+
+An execution trace of the restored server showed the one goroutine that checks, installs and answers fixes busy for 97% of 1.5 s, with 100,000 coins queued before it, while half a core was idle.
+It was running for 79% of that time, but a profile of another run gives it only 34% of a core. The tunnel's threads have priority, and the hypervisor takes the rest.
+
+**Wrong guess: that this goroutine was the limit.** Commit 4baebd5f, on the branch `pooled-installs`, moves the installs into the pool that verifies fixes. Its one run installed 280,000 coins a second, against 290,000 and 330,000 before.
+A storm of 7.2 million coins on that commit then switched variants every second:
+
+| `GOMAXPROCS` | Workers | Thousands of coins in each second |
+|---|---|---|
+| 4 | 2 | 338, 384, 351, 362 |
+| 4 | 3 | 455, 313, 360, 410 |
+| 8 | 2 | 273, 313, 299, 352, 327 |
+| 8 | 4 | 413, 290, 328, 455, 344 |
+
+No variant is clearly better. Idle and withheld time together stayed between 0.7 and 1.2 cores, so such a VM gives about 3.1 cores, whatever runs. The commit was not kept; a server with more cores may gain from it.
+
+## Not built
+
+The wallet machines were 28 to 48% idle in the bulk of the first storm, and the restored server set the pace. So their cost of a datagram was left alone.

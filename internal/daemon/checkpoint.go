@@ -46,6 +46,7 @@ func (p *process) isInRepairStorm() bool {
 // requests. A failure is not fatal: the log still holds every change.
 func (p *process) runCheckpoints(ctx context.Context, coins *store.Store, requests <-chan struct{}) {
 	for waitForValue(ctx, requests) {
+		tuneHeap(coins.BlockCount())
 		if err := coins.FinishArchive(); err != nil {
 			p.metrics.CheckpointFailures.Inc()
 			p.Logger.Error("cannot archive the discarded data; checkpoints fail until then", "error", err)

@@ -150,6 +150,7 @@ func (p *process) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	tuneHeap(coins.BlockCount())
 	if p.OnTableLoaded != nil {
 		go func() {
 			_ = coins.WaitLoaded() // runStore handles the error.
