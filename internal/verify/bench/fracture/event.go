@@ -42,7 +42,7 @@ func (t *Tracker) ObserveFixRequest(e *checker.Event) {
 
 // ObserveReply takes a reply with the status ok that the checker has accepted as well-formed.
 func (t *Tracker) ObserveReply(e *checker.Event) {
-	r := reply{e, t.servers[e.Server].observeReply(e.Incarnations, e.SentAt.Duration())}
+	r := reply{e, t.servers[e.Server].observeReply(e)}
 	if len(e.Reports)+len(e.Results) == 0 {
 		return
 	}

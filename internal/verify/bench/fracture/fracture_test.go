@@ -309,3 +309,16 @@ func TestWakeCountsFromTheFirstWakeWithFracturedCoins(t *testing.T) {
 		t.Errorf("the wakes are %+v, expected one of 3 s", wakes)
 	}
 }
+
+func TestFixDuringACatchUpDoesNotEndTheOutage(t *testing.T) {
+	f := newFixture(t, 3)
+	f.BeginOutage(1 << target)
+	f.EndOutage(1 << target)
+	f.showResult("fix", checker.Version{2, 1}, "pass")
+	f.now += 2 * time.Second
+	f.transfer(24)
+	f.now += 2 * time.Second
+	f.expectFractured(1, 0)
+	f.showResult("fix", secondVersion, "pass")
+	f.expectCauses(HealedByFix)
+}

@@ -25,17 +25,20 @@ type serverHistory struct {
 	// outageCount counts the faults in effect. The last one ended at outageEnd.
 	outageCount atomic.Int32
 	outageEnd   atomic.Int64
-	// resumedAt is when the first answered request after outageEnd was sent.
+	// resumedAt is when the first answered request after outageEnd, other than a fix, was sent.
 	resumedAt   atomic.Int64
 	inspections inspectionQueue
 }
 
-// observeReply reports whether the reply is from after the server's last loss of data.
-func (s *serverHistory) observeReply(incarnations uint32, sentAt time.Duration) bool {
+// observeReply reports whether e is from after the server's last loss of data.
+func (s *serverHistory) observeReply(e *checker.Event) bool {
+	incarnations, sentAt := e.Incarnations, e.SentAt.Duration()
 	if incarnations > s.incarnations.Load() {
 		s.incarnations.Store(incarnations)
 	}
-	if s.resumedAt.Load() == math.MaxInt64 && s.outageCount.Load() == 0 && int64(sentAt) > s.outageEnd.Load() {
+	// A server answers fixes during its catch-up, while it still misses every ballot.
+	isResumed := e.Op != "fix" && s.outageCount.Load() == 0 && int64(sentAt) > s.outageEnd.Load()
+	if isResumed && s.resumedAt.Load() == math.MaxInt64 {
 		s.resumedAt.Store(int64(sentAt))
 	}
 	return incarnations > s.lostIncarnations.Load() || sentAt > time.Duration(s.lostAt.Load())+restartTime
