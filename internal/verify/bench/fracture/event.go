@@ -32,6 +32,7 @@ func (t *Tracker) ObserveFixRequest(e *checker.Event) {
 			}
 			if added := state.missing &^ state.fix.Servers & (1 << e.Server); added != 0 {
 				t.servers[e.Server].inspections.addFixed(t.config.Now(), uint32(index))
+				t.markStored(index, added)
 				state.fix.Servers |= added
 				state.fix.FailedAt = max(state.fix.FailedAt, toMilliseconds(e.Time.Duration()))
 			}

@@ -120,3 +120,19 @@ func TestInstallEndsAFractureWithoutAFault(t *testing.T) {
 		t.Errorf("OtherDurations is %v, expected 3 s", durations)
 	}
 }
+
+func TestInstallThatASecondRestoreLosesDatesNoHealing(t *testing.T) {
+	f := newFixture(t, 1)
+	f.LoseData(1<<target, nil)
+	snapshot := f.BeginSnapshot()
+	f.ObserveFixRequest(f.newReply(target, "fix", firstVersion))
+	installedAt := f.now + time.Second
+	f.now += 2 * time.Second
+	f.LoseData(1<<target, snapshot)
+	f.incarnations++
+	f.now += 2 * time.Second
+	f.showResult("fix", firstVersion, "pass")
+	if fractures, _ := f.applyInstall(installedAt); fractures.Healings[0].At == installedAt {
+		t.Errorf("the healing is at the lost install, %v, expected it at the result", installedAt)
+	}
+}

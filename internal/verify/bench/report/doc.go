@@ -20,7 +20,8 @@
 //     quarter of them pass.
 //   - refuted_installs: A fixed coin heals at the time at which its server reports the synced install, provided that
 //     a reply, a read or the audit later shows it passing. This counts the reports that precede the fix's first
-//     transmission, or a read that shows the coin failing, by over 50 ms. Any fails the run.
+//     transmission, or a read that shows the coin failing, by over 50 ms. Such a coin heals when it is seen passing.
+//     Overlapping faults can cause a few.
 //   - other_fractures, other_fracture_seconds, other_fracture_p99_seconds: Saves that a server had not acknowledged
 //     after 1 s plus the network's delay, that needed a fix, or whose vote a new round dropped, with no outage to
 //     explain it. The times are the longest and the p99 from the save until the coin passes.

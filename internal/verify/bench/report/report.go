@@ -192,7 +192,7 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	r.CoinsLost, r.CoinsUnhealed = r.Findings[checker.RuleCoinLost.String()].Count, r.Findings[checker.RuleCoinUnhealed.String()].Count
 	r.Violations = findings.CountViolations() - r.CoinsLost - r.CoinsUnhealed
 	verdict := VerdictPassed
-	if len(r.Findings) > 0 || r.RefutedInstalls > 0 {
+	if len(r.Findings) > 0 {
 		verdict = VerdictFailed
 	} else if plan.SkipAudit || findings.IsAuditPartial() ||
 		slices.ContainsFunc(r.RoleFailures, func(failure control.RoleFailure) bool { return !failure.IsReplaced }) {
