@@ -74,3 +74,16 @@ The target's own gauge showed 50 fractured coins after the heal, where the bench
 Seed 7006 settled in 3.8 s on 14 cores, against its target of 8.7, and virtual seed 3081 in 6.3 s against 8.9. Neither earlier miss was traced.
 
 **Left alone:** a wallet repeats a pushed repair if its result is lost with a change of key coin, or does not fit the answer to its poll. The coin is healed by then.
+
+## On real processes
+
+One run each, on 14 cores of a machine whose other 18 were busy. These do not compare with figures from 32 cores.
+
+| Workload | Result |
+|---|---|
+| Seed 77101 | Settled in 7.5 s, from 22.4, with a tail of 0.8 s. The cores were saturated, and its target of 4.2 s is still missed. |
+| `wipe-tenth` with 2.4 million coins | 8.6 s, on about 10 cores. The pacer held the rate, at a payment p99 of 61 ms against a quiet 14. A wallet takes 360 µs, of which hashes are an eighth. |
+| `phones-tenth` | 4.0 s: start-up 2.0, bulk 0.7 and tail 1.4. The tail was not traced. |
+
+**Built, and not merged:** a signal from the queue in front of the target's installer, which no link shows. On a cluster the allowance stayed at its cap of 130,000 coins, three times what the path needs,
+and votes waited up to 47 ms behind bursts of fixes. Only a fluid model has tested it. It is on the branch `pipeline-installer-queue`.
