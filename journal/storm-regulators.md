@@ -61,6 +61,7 @@ One cluster run also had a tail of 2.3 s from wallets that the target served as 
 ## Other fractures
 
 **Wrong guess: that they waited in the relays' queues.** The benchmark ended one when its wallet saw the result, which a relay defers until the next poll.
+It also took an early fix's reply for the end of the target's outage, and so counted the ballots missed in the catch-up among them.
 The target's own gauge showed 50 fractured coins after the heal, where the benchmark counted 2,400. The storms in virtual time check those coins too.
 
 ## Waits that generated workloads found
