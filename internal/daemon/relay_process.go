@@ -26,7 +26,7 @@ import (
 const (
 	// certificateCheckInterval is how often a relay looks for a renewed certificate, and verifies its own.
 	certificateCheckInterval = time.Second
-	// A relay ticks at idleRelayTickInterval after idleRelayDelay without a datagram.
+	// A relay ticks at idleRelayTickInterval after idleRelayDelay without a repair.
 	idleRelayTickInterval, idleRelayDelay = 50 * time.Millisecond, time.Second
 )
 
@@ -64,8 +64,9 @@ type relayProcess struct {
 	wallets     *transport.Listener
 	links       *transport.ServerLinks
 	node        *relaynode.Node
-	// activeAt is the boot-clock time of the latest datagram in either direction.
+	// activeAt is the boot-clock time of the latest repair activity, and activity ends the wait for an idle Tick.
 	activeAt atomic.Int64
+	activity chan struct{}
 }
 
 // RunRelay serves until ctx ends, and then returns nil. Its error wraps fleet.ErrInvalid if the relay has no valid
@@ -85,7 +86,7 @@ func RunRelay(ctx context.Context, options RelayOptions) error {
 		}
 		defer releaseProcessFile()
 	}
-	p := &relayProcess{RelayOptions: options, startedAt: readBootClock()}
+	p := &relayProcess{RelayOptions: options, startedAt: readBootClock(), activity: make(chan struct{}, 1)}
 	p.Logger = limitLogger(cmp.Or(p.Logger, slog.New(slog.DiscardHandler))).With("server", certificate.Server)
 	p.certificate.Store(certificate)
 	p.tracker = fleetwatch.NewTracker(p.FleetPath, p.Fleet, p.Logger, func(*fleet.Fleet) {})
@@ -122,6 +123,7 @@ func (p *relayProcess) run(ctx context.Context, certificate *fleet.RelayCertific
 	}
 	p.node = relaynode.New(relaynode.Config{
 		Operator: certificate.Server, Size: p.Fleet.Size(), Host: host, Redial: p.links.Redial,
+		OnActivity: p.noteActivity,
 	})
 	defer serveStatus(statusListeners, monitor.NewRelayHandler(p.buildReport)).Close()
 	var handler RelayHandler = p.node
@@ -129,10 +131,7 @@ func (p *relayProcess) run(ctx context.Context, certificate *fleet.RelayCertific
 		handler = p.WrapHandler(p.node)
 	}
 	p.links.Start(handler.HandleServerMessages)
-	p.wallets.Start(func(packets []wire.Packet) {
-		p.activeAt.Store(int64(readBootClock()))
-		handler.HandlePackets(packets)
-	})
+	p.wallets.Start(handler.HandlePackets)
 	p.Logger.Info("listening", "version", getVersion(), "address", certificate.Address,
 		"status_address", certificate.StatusAddress, "certificate_expiry", certificate.Expiry.UTC())
 
@@ -153,11 +152,24 @@ func (p *relayProcess) run(ctx context.Context, certificate *fleet.RelayCertific
 	return nil
 }
 
-// runTicks ticks less often while no wallet traffic passes, as a server does.
+func (p *relayProcess) noteActivity() {
+	now := readBootClock()
+	if now-time.Duration(p.activeAt.Swap(int64(now))) > idleRelayDelay {
+		signal(p.activity)
+	}
+}
+
+// runTicks ticks less often while the relay has only polls, which need no Tick.
 func (p *relayProcess) runTicks(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for waitForValue(ctx, timer.C) {
+	for {
+		select {
+		case <-timer.C:
+		case <-p.activity:
+		case <-ctx.Done():
+			return
+		}
 		p.node.Tick()
 		now, interval := readBootClock(), server.TickInterval
 		if now-time.Duration(p.activeAt.Load()) > idleRelayDelay {
@@ -214,10 +226,7 @@ func (p *relayProcess) buildReport() *monitor.RelayReport {
 
 func (p *relayProcess) Now() time.Duration { return readBootClock() }
 
-func (p *relayProcess) SendPackets(packets []wire.Packet) {
-	p.activeAt.Store(int64(readBootClock()))
-	p.wallets.SendPackets(packets)
-}
+func (p *relayProcess) SendPackets(packets []wire.Packet) { p.wallets.SendPackets(packets) }
 
 func (p *relayProcess) SendPeer(peer coin.ServerIndex, message []byte, urgent bool) {
 	p.links.Send(peer, message, urgent)

@@ -30,16 +30,20 @@ type Config struct {
 	Host relay.Network
 	// Redial, if not nil, ends the backoff of the link to a server that has a new process. It must not block.
 	Redial func(server coin.ServerIndex)
+	// OnActivity, if not nil, follows each step of a repair and each new view. Without those, Tick may be rare.
+	// It must not block.
+	OnActivity func()
 	// Random is crypto/rand.Reader if nil.
 	Random io.Reader
 }
 
 // Node is one process of one relay.
 type Node struct {
-	operator coin.ServerIndex
-	size     quorum.Size
-	host     relay.Network
-	random   entropy.Source
+	operator   coin.ServerIndex
+	size       quorum.Size
+	host       relay.Network
+	random     entropy.Source
+	onActivity func()
 	// id and key are fresh for each process, so a restart ends every session.
 	id      uint32
 	key     channel.RelayKey
@@ -68,6 +72,10 @@ func New(config Config) *Node {
 	n := &Node{
 		operator: config.Operator, size: config.Size, host: config.Host, redial: config.Redial,
 		random: entropy.Source{Reader: cmp.Or(config.Random, rand.Reader)},
+	}
+	n.onActivity = config.OnActivity
+	if n.onActivity == nil {
+		n.onActivity = func() {}
 	}
 	n.views.initialize(config.Operator)
 	n.id = max(uint32(n.random.Uint64()), 1)
@@ -120,9 +128,9 @@ func (n *Node) HandleServerMessages(from coin.ServerIndex, messages [][]byte) {
 			n.gateway.HandleIssueReply(&out, from, message, now)
 		case *wire.RelayView:
 			// With another server's view, that server would be a wallet's reporter under a second name.
-			//safeguard:true separate-relay-has-one-view
-			if from == n.operator {
-				n.views.applyView(message, now)
+			//safeguard:true separate-relay-has-one-view from == n.operator
+			if from == n.operator && n.views.applyView(message, now) {
+				n.onActivity()
 			}
 		}
 	}
@@ -169,6 +177,10 @@ func (n *Node) Tick() {
 	var out gateway.Output
 	report := n.gateway.Tick(&out, &view.View, &delays, false, now)
 	n.sendOutput(&out, now)
+	if len(out.Orders)+len(out.Pushes) > 0 || report.HeldCoins != [coin.MaxServers]uint32{} || report.IsBacklogged ||
+		awaited != 0 {
+		n.onActivity()
+	}
 
 	status := wire.RelayStatus{ID: n.id, IsReady: n.isReady.Load()}
 	hasChanged := status != n.sentStatus

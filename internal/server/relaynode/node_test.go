@@ -145,3 +145,31 @@ func TestOnlyTheOperatorLearnsTheSessionKey(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyRepairsAndNewViewsCountAsActivity(t *testing.T) {
+	sendPoll := func(pending quorum.Set) func(*testRelay) {
+		return func(r *testRelay) {
+			poll := &wire.Poll{Sequence: 1, Pending: pending, Handled: r.view.Incarnations}
+			_, _ = r.sendRequest(&wire.Request{Op: wire.OpPoll, Poll: poll}, 2*time.Hour)
+		}
+	}
+	for name, test := range map[string]struct {
+		run      func(*testRelay)
+		expected bool
+	}{
+		"tick":          {func(r *testRelay) { r.Tick() }, false},
+		"idle poll":     {sendPoll(0), false},
+		"repeated view": {func(r *testRelay) { r.sendView(testOperator) }, false},
+		"waiting poll":  {sendPoll(1), true},
+		"new view":      {func(r *testRelay) { r.view.Version++; r.sendView(testOperator) }, true},
+	} {
+		r, isActive := startRelay(), false
+		r.now += wire.RelayLinkTime
+		r.runTick(testSize.All())
+		r.onActivity = func() { isActive = true }
+		test.run(r)
+		if isActive != test.expected {
+			t.Errorf("%s counts as activity: %t, expected %t", name, isActive, test.expected)
+		}
+	}
+}

@@ -42,13 +42,13 @@ func (t *viewTracker) GetStamp(now time.Duration) replica.Stamp {
 }
 
 // applyView adopts received, unless it is older than the current view. A server in recovery may have forgotten
-// incarnations, so its view only shows that it does not serve.
-func (t *viewTracker) applyView(received *wire.RelayView, now time.Duration) {
+// incarnations, so its view only shows that it does not serve. It reports whether the view has changed.
+func (t *viewTracker) applyView(received *wire.RelayView, now time.Duration) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	next, process := *t.getView(), received.Processes[t.operator]
 	if process == next.process && received.Version < next.version {
-		return
+		return false
 	}
 	isNew := process != next.process || received.Version != next.version
 	next.process, next.version = process, received.Version
@@ -65,6 +65,7 @@ func (t *viewTracker) applyView(received *wire.RelayView, now time.Duration) {
 		next.Version++
 	}
 	t.current.Store(&next)
+	return isNew
 }
 
 // dropView follows the loss of the link to the server. The relay sends no notice until the next view.

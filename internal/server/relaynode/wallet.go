@@ -18,6 +18,8 @@ type batch struct {
 	parser    wire.RequestParser
 	plaintext []byte
 	out       gateway.Output
+	// hasRepair means that a request has asked for tickets or a notice.
+	hasRepair bool
 }
 
 // HandlePackets serves the polls, requests for tickets, fixes and declined notices of wallets' datagrams.
@@ -51,6 +53,9 @@ func (n *Node) HandlePackets(packets []wire.Packet) {
 		n.gateway.HandleBundles(bundles, b.now)
 	}
 	n.sendOutput(&b.out, b.now)
+	if b.hasRepair || len(bundles) > 0 {
+		n.onActivity()
+	}
 }
 
 // serveRequest answers a request that it cannot serve with a hint, on which the wallet returns to the server.
@@ -76,11 +81,13 @@ func (n *Node) serveRequest(b *batch, endpoint wire.Endpoint, envelope wire.Enve
 	switch {
 	case err == nil && request.Op == wire.OpPoll:
 		n.pollCount.Add(1)
+		b.hasRepair = b.hasRepair || request.Poll.Pending != 0
 		if notice := n.gateway.HandlePoll(request.Poll, &origin, &b.view.View, b.now); notice != nil {
 			b.out.Pushes = append(b.out.Pushes, route.Push{Route: path, Session: session, Notice: notice})
 		}
 	case err == nil && request.Op == wire.OpCollect && n.size.All().Without(n.operator).Has(request.Target):
 		n.collectCount.Add(1)
+		b.hasRepair = true
 		n.gateway.HandleRequest(&b.out, binary.LittleEndian.Uint64(header.Nonce[:]), &request, &origin, b.now)
 	default:
 		n.malformedCount.Add(1)
