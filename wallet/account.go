@@ -62,7 +62,7 @@ func (h *Host) CloseAccountContext(ctx context.Context, id string, options Close
 	return err
 }
 
-// finishIntents drives the pending transfers of an account that is being closed, and reports none of them.
+// finishIntents drives and settles the pending transfers of an account that is being closed, and reports none of them.
 func (w *Wallet) finishIntents(ctx context.Context) error {
 	versions := w.client.ListIntentVersions()
 	diagnosis := w.startDiagnosis(ctx, len(versions))
@@ -80,6 +80,9 @@ func (w *Wallet) finishIntents(ctx context.Context) error {
 	if err == nil && len(pending) > 0 {
 		err = buildQuorumError(fmt.Sprintf("%d coins of wallet %q are pending", len(pending), w.ID()), cause, "the account is still open")
 	}
+	if err == nil { // A closed account could store no change or refund, and so not answer the repeat of its receive.
+		_, err = w.settleReceives(ctx)
+	}
 	return w.syncAfter(err)
 }
 
@@ -93,7 +96,7 @@ func (w *Wallet) markClosed(ctx context.Context, options CloseAccountOptions) (e
 		case errors.Is(ctx.Err(), context.Canceled):
 			err = ctx.Err()
 		case options.AllowCoins:
-			if !options.AllowPending && locked.HasIntents() {
+			if !options.AllowPending && (locked.HasIntents() || locked.HasReservations()) {
 				err = errTransferPending
 			}
 		case locked.IsRestoring():

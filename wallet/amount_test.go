@@ -17,20 +17,29 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/armor"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/serverdir"
+	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/wallet"
 )
 
 var dollar = fleet.Unit{Name: "USD", Decimals: 2}
+
+// earlierCoin is among the IDs for value ranges, where only an earlier release could mint a coin worth 1.
+const earlierCoin = coin.LastRangeID - 5
 
 // valuedFleet is a running fleet that has got its unit from a succession.
 type valuedFleet struct {
 	*localfleet.Fleet
 	// first is the fleet before that succession.
 	first *fleet.Fleet
+	// earlierOwner has earlierCoin.
+	earlierOwner *testWallet
 }
 
-func startValuedFleet(t testing.TB) *valuedFleet {
+func startValuedFleet(t *testing.T) *valuedFleet {
 	f := &valuedFleet{Fleet: must(localfleet.Create(filepath.Join(t.TempDir(), "fleet"), localfleet.Options{}))}
 	t.Cleanup(func() { _ = f.Close() })
 	f.first = f.Description
@@ -41,8 +50,27 @@ func startValuedFleet(t testing.TB) *valuedFleet {
 	}
 	f.Description = must(f.first.Apply(proposal))
 	must(0, os.WriteFile(f.GetFleetPath(), f.Description.Encode(), 0o600))
+	f.storeEarlierCoin(t)
 	f.startServers(t)
 	return f
+}
+
+func (f *valuedFleet) storeEarlierCoin(t *testing.T) {
+	f.earlierOwner = f.createWallet(t, f.first)
+	requireError(t, f.earlierOwner.StoreCoins(earlierCoin, 1), nil)
+	f.earlierOwner.reopen(t)
+	seed, version := f.earlierOwner.GetSeed(), coin.Version{Coin: earlierCoin, Generation: 1}
+	tag := coin.BuildTag(coin.ComputeRoot(version, seed.DeriveTokens(version, fleet.ServerCount)), coin.Memo{})
+	for server := range coin.ServerIndex(fleet.ServerCount) {
+		options := store.Options{FS: vfs.OS, DataDirectory: f.GetDataDirectory(int(server)), Fleet: f.first.ID}
+		options.Server, options.RuntimeDirectory = server, t.TempDir()
+		coins := must(store.Open(options))
+		var state replica.State
+		state.Record.Generation, state.Record.Tag = 1, tag
+		state.HasNumber, state.Number = true, seed.DeriveNumber(version, server)
+		coins.Put(earlierCoin, state)
+		requireError(t, errors.Join(coins.Checkpoint(t.Context()), coins.Close()), nil)
+	}
 }
 
 func (f *valuedFleet) startServers(t testing.TB) {
@@ -91,6 +119,7 @@ func TestAmounts(t *testing.T) {
 	t.Run("key after a gap", f.testKeyAfterGap)
 	t.Run("host", f.testHost)
 	t.Run("free ranges", f.testFreeRanges)
+	t.Run("coin of an earlier release", f.testEarlierCoin)
 	t.Run("outage", f.testOutage)
 }
 
@@ -195,7 +224,7 @@ func (f *valuedFleet) testChange(t *testing.T) {
 
 func (f *valuedFleet) testSmallCoins(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description, 2000), f.createWallet(t, f.Description)
-	requireError(t, payee.StoreUnmintedCoins(wallet.MaxChangeCoins+1), nil)
+	requireError(t, payee.StoreCoins(1<<30, wallet.MaxChangeCoins+1), nil)
 	payee.reopen(t)
 	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 2000), Amount: 1999 - wallet.MaxChangeCoins}
 	_, err := payee.Receive(t.Context(), request)
@@ -256,16 +285,36 @@ func (f *valuedFleet) testFreeRanges(t *testing.T) {
 	f.createWallet(t, f.Description, 2)
 	free := must(wallet.SelectFreeRanges(t.Context(), f.first, f.first.ListUnassignedRanges()))
 	unassigned := f.Description.ListUnassignedRanges()
+	unassigned = unassigned[:len(unassigned)-1] // The last has earlierCoin.
 	requireEqual(t, "first range is used", free[0].First > f.Description.GetValueTable()[0].Last, true)
 	requireEqual(t, "unassigned ranges are free", slices.Equal(free[len(free)-len(unassigned):], unassigned), true)
 }
 
-// testOutage leaves a receive pending. A later run of its wallet must pay the change by itself.
+func (f *valuedFleet) testEarlierCoin(t *testing.T) {
+	payee := f.createWallet(t, f.first)
+	result := must(payee.Receive(t.Context(), wallet.ReceiveRequest{Payment: sendAmount(t, f.earlierOwner, 1)}))
+	requireEqual(t, "coin and saved amount", [2]int64{int64(result.Coins[0].ID), int64(result.Saved)},
+		[2]int64{int64(earlierCoin), 1})
+
+	// A coin that does not exist yet may get a value.
+	requireError(t, payee.StoreCoins(earlierCoin+1, 1), nil)
+	payee.reopen(t)
+	_, err := f.earlierOwner.Receive(t.Context(), wallet.ReceiveRequest{Payment: sendAmount(t, payee, 2)})
+	requireError(t, err, wallet.ErrUnknownCoin)
+}
+
+// testOutage leaves two receives pending. A later run of one wallet, and the closure of the other, must pay the change.
 func (f *valuedFleet) testOutage(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description, 20), f.createWallet(t, f.Description, 5, 2)
 	outdated := f.createWallet(t, f.first)
 	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 20), Amount: 15, IdempotencyKey: "order"}
+	host := must(wallet.CreateHost(t.Context(), t.TempDir(), f.Description, wallet.Options{}))
+	defer host.Close()
+	shop, hostedRequest := must(host.CreateWallet(t.Context(), "shop")), request
+	f.mintAmount(t, shop, 5, 5)
+	hostedRequest.Payment = sendAmount(t, f.createWallet(t, f.Description, 20), 20)
 	requireError(t, f.Kill(), nil)
+	requireEqual(t, "pending amount", must(shop.Receive(startShortTimeout(t), hostedRequest)).Pending, 20)
 	_, err := outdated.Receive(startShortTimeout(t), request)
 	requireError(t, err, wallet.ErrNoQuorum)
 	result := must(payee.Receive(startShortTimeout(t), request))
@@ -278,6 +327,10 @@ func (f *valuedFleet) testOutage(t *testing.T) {
 	f.startServers(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	requireError(t, host.CloseAccountContext(ctx, "shop", wallet.CloseAccountOptions{AllowCoins: true}), nil)
+	repeat, err := must(host.WalletForRepeat("shop", "order")).Receive(ctx, hostedRequest)
+	requireError(t, err, nil)
+	requireEqual(t, "change of the closed account", repeat.Change.Amount, 5)
 	events := payee.Subscribe(ctx)
 	go func() { _ = payee.Run(ctx) }()
 	for must(payee.Operation(result.ID)).IsUnsettled && ctx.Err() == nil {

@@ -97,11 +97,11 @@ func (w *Wallet) ExportAccount() ([]byte, error) {
 	return text.Bytes(), err
 }
 
-// StoreUnmintedCoins stores count coins of value 1 that no server has. The wallet must be reopened.
-func (w *Wallet) StoreUnmintedCoins(count int) error {
+// StoreCoins stores count coins of value 1 from the ID first on, and tells no server. The wallet must be reopened.
+func (w *Wallet) StoreCoins(first coin.ID, count int) error {
 	entries := make([]client.Entry, count)
 	for index := range entries {
-		version := coin.Version{Coin: coin.ID(1<<30 + index), Generation: 1}
+		version := coin.Version{Coin: first + coin.ID(index), Generation: 1}
 		entries[index] = client.Entry{Kind: client.EntrySaved, Version: version}
 	}
 	w.operations.Append(entries, nil)

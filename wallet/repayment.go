@@ -73,6 +73,7 @@ func (w *Wallet) addRepayment(result *TransferResult, stored operation.Result) {
 	repayment := &Repayment{ID: OperationID(send.ID), Payment: w.derivePayment(send.Coins)}
 	repayment.Amount = repayment.Payment.Amount()
 	result.Kept -= repayment.Amount
+	w.sends.addOffers(repayment.Payment.buildOffers())
 	if send.Repayment.State == operation.RepaymentChange {
 		result.Change = repayment
 	} else {
@@ -113,22 +114,27 @@ func (w *Wallet) requestSettlement() {
 	}
 	go func() {
 		for count := int32(1); count > 0; count = w.settlements.requestCount.Add(-count) {
-			for isUnsettled := true; isUnsettled && w.host.isRunningNow(); {
-				isUnsettled = w.settleReceives()
-			}
+			w.settleWhileRunning()
 		}
 	}()
 }
 
-// settleReceives waits for up to the default timeout, and reports whether to call it again.
-func (w *Wallet) settleReceives() bool {
-	result, err := (&call{wallet: w}).run(context.Background(), func(wake func()) *operation.Call {
-		return w.operations.StartSettlement(time.Now(), wake)
-	})
+func (w *Wallet) settleWhileRunning() {
+	var err error
+	for isUnsettled := true; isUnsettled && w.host.isRunningNow(); {
+		isUnsettled, err = w.settleReceives(context.Background())
+	}
 	if err != nil && w.Err() == nil && !errors.Is(err, ErrClosed) {
 		slog.Warn("change and refunds wait for a repeat of their receives, or a resume", "wallet", w.ID(), "error", err)
 	}
-	return result.IsUnsettled
+}
+
+// settleReceives drives the unsettled receives within ctx, settles the decided ones, and reports whether any is left.
+func (w *Wallet) settleReceives(ctx context.Context) (isUnsettled bool, err error) {
+	result, err := (&call{wallet: w}).run(ctx, func(wake func()) *operation.Call {
+		return w.operations.StartSettlement(time.Now(), wake)
+	})
+	return result.IsUnsettled, err
 }
 
 func (h *Host) isRunningNow() bool {

@@ -43,6 +43,9 @@ func (c *Client) CountSelection(order Order) int {
 	return c.engine.Ledger.CountSelection(order)
 }
 
+// HasReservations is Client.HasReservations.
+func (l Locked) HasReservations() bool { return l.client.engine.Ledger.HasReservations() }
+
 // GetValue returns what coin id is worth.
 func (l Locked) GetValue(id coin.ID) coin.Value { return l.client.engine.GetValue(id) }
 
