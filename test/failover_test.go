@@ -400,7 +400,10 @@ func TestMoveToDatabaseIsSafeToKill(t *testing.T) {
 	}
 	h.requireCode(alice.buildSend("third", 1), "")
 	h.requireCode(closed.buildRead("balance"), "account_closed")
-	if server.QueryInteger("SELECT count(*) FROM lodestone_rows WHERE position('in-clear' IN key || value) > 0") > 0 {
+	const selectClearRows = `
+		SELECT count(*) FROM (SELECT * FROM lodestone_rows UNION ALL SELECT unnest(keys), unnest(new_values) FROM lodestone_log) r
+		WHERE position('in-clear' IN key || value) > 0`
+	if server.QueryInteger(selectClearRows) > 0 {
 		t.Error("a row shows the ID of a wallet")
 	}
 }

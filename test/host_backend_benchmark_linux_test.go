@@ -24,7 +24,11 @@ var (
 	largeCoinCount   = flag.Int("large-payment", 10_000, "coins of the large payment in BenchmarkHostBackends")
 )
 
-const concurrentPayerCount = 256
+const (
+	concurrentPayerCount = 256
+	// maxGapAccountCount keeps the benchmark short: a gap changes every account.
+	maxGapAccountCount = 200_000
+)
 
 func buildSeededAccount(index int) hostedAccount {
 	return hostedAccount{fmt.Sprint("user-", index), fmt.Sprint("token-", index)}
@@ -155,10 +159,12 @@ func measureHostBackend(b *testing.B, backend string) {
 			h.killDaemon(active)
 			h.waitForActiveDaemon(standby)
 		})
+	}
+	if server != nil && *hostAccountCount <= maxGapAccountCount {
 		reportSeconds("gap-s", func() {
 			server.Execute("UPDATE lodestone_host SET loss_term = term")
 			server.WaitForRow("SELECT FROM lodestone_host WHERE loss_term < term")
-			for !h.isReady(standby) {
+			for !h.isReady(h.listDaemons()[0]) {
 				time.Sleep(20 * time.Millisecond)
 			}
 		})

@@ -43,12 +43,14 @@ func TestHostOfAnEarlierReleaseMovesToADatabase(t *testing.T) {
 func TestHostInADatabaseIsRepairedBackedUpAndRecovered(t *testing.T) {
 	server, directory := testenv.StartPostgres(t), createDirectory()
 	options := buildDatabaseOptions(server)
-	host := must(wallet.CreateHost(t.Context(), directory, localFleet.Description, options))
+	host := createTestHost(t, directory)
 	must(host.CreateWallet(t.Context(), "alice"))
 	bob := must(host.CreateWallet(t.Context(), "bob"))
 	requireError(t, receivePayment(t, bob, sendCoins(t, createTestWallet(t, 300).Wallet, 300).Payment).Err(), nil)
 	request := wallet.SendRequest{Count: 2, IdempotencyKey: "order"}
 	first := must(bob.Send(t.Context(), request))
+	requireError(t, errors.Join(host.Close(), wallet.MoveHostToDatabase(t.Context(), directory, options)), nil)
+	host = must(wallet.OpenHost(t.Context(), directory, options))
 	var backup bytes.Buffer
 	requireError(t, errors.Join(host.WriteBackup(t.Context(), &backup, wallet.BackupOptions{}), host.Close()), nil)
 	restored := must(wallet.RestoreHost(t.Context(), createDirectory(), &backup, wallet.RestoreOptions{}))

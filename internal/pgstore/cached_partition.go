@@ -136,7 +136,7 @@ func (p *cachedPartition) putPage(content page) {
 	}
 }
 
-// applyChange stores a committed row, or its deletion.
+// applyChange stores a row of a checkpoint, or its deletion.
 func (p *cachedPartition) applyChange(change Row) {
 	switch isKnown := p.findInterval(change.Key).isKnown; {
 	case isKnown && change.Value != nil:

@@ -5,16 +5,22 @@
 //
 // They are in the first schema of the connection's search_path.
 //
-//   - lodestone_rows: The keys and values.
+//   - lodestone_rows: The keys and values, as of the last checkpoint.
+//   - lodestone_log: One row for each later commit, with its keys and their new values. A null deletes.
+//   - lodestone_checkpoint: One row, with the commit count of lodestone_rows and the ID of the current term.
 //   - lodestone_terms: One row for each time that a process has acquired the store. It has a random ID, the server's
 //     timeline at its start, and the commit count and sequence of the last commit in it.
 //   - lodestone_host: One row, with the format version (1), a value that identifies the host's key, the current term,
 //     its lease, and the latest term that has lost commits.
 //
+// A commit adds only its row of the log, so the callers wait for little more than the server's sync. The Store keeps
+// the logged changes in memory. Every few MiB, a checkpoint in the background moves the newest change of each key.
+//
 // # Fencing
 //
 // A commit is one statement, which changes nothing unless its term has not ended and has the expected commit count.
-// A takeover ends that term in the same row, so safety of writes depends on no clock.
+// A takeover ends that term in the same row, so safety of writes depends on no clock. A checkpoint is fenced
+// in the same way by its own row.
 //
 // Reads come from a cache, and need the lease. The holder counts it from the moment at which it sent its last
 // successful renewal. A standby counts a tenth longer, from the moment at which it first saw that renewal. They

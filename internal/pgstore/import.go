@@ -24,10 +24,16 @@ const createTables = `
 	CREATE TABLE IF NOT EXISTS lodestone_terms (
 		term bigint PRIMARY KEY, id bigint NOT NULL, timeline text NOT NULL, commit_count bigint NOT NULL,
 		sequence bigint NOT NULL, is_ended boolean NOT NULL DEFAULT false, start_time timestamptz NOT NULL DEFAULT now());
+	CREATE TABLE IF NOT EXISTS lodestone_checkpoint (
+		term_id bigint NOT NULL, commit_count bigint NOT NULL,
+		is_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_only_row));
+	CREATE TABLE IF NOT EXISTS lodestone_log (
+		commit_count bigint PRIMARY KEY, keys bytea[] NOT NULL, new_values bytea[] NOT NULL);
 	CREATE TABLE IF NOT EXISTS lodestone_rows (key bytea PRIMARY KEY, value bytea NOT NULL) WITH (fillfactor = 80)`
 
 const clearTables = `
-	TRUNCATE lodestone_host, lodestone_terms, lodestone_rows;
+	TRUNCATE lodestone_host, lodestone_terms, lodestone_checkpoint, lodestone_log, lodestone_rows;
+	ALTER TABLE lodestone_log ALTER COLUMN keys SET STORAGE EXTERNAL, ALTER COLUMN new_values SET STORAGE EXTERNAL;
 	ALTER TABLE lodestone_rows ALTER COLUMN value SET STORAGE EXTERNAL`
 
 // MoveID is a random name of one call of [Stage].
@@ -64,7 +70,8 @@ func Stage(ctx context.Context, config Config, id MoveID, sequence uint64, rows 
 			return err
 		}
 		_, err := tx.Exec(ctx, `
-			WITH host AS (INSERT INTO lodestone_host VALUES ($1, $2, $3, true, 1, 0, 0, 0))
+			WITH host AS (INSERT INTO lodestone_host VALUES ($1, $2, $3, true, 1, 0, 0, 0)),
+				checkpoint AS (INSERT INTO lodestone_checkpoint VALUES ($4, 0))
 			INSERT INTO lodestone_terms VALUES (1, $4, `+timelineExpression+`, 0, $5)`,
 			formatVersion, config.KeyCheck, id[:], generateTermID(), sequence)
 		return err

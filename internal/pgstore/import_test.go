@@ -70,3 +70,12 @@ func TestOnlyAnActivatedStoreOfTheSameKeyIsAcquired(t *testing.T) {
 	server.Execute("UPDATE lodestone_host SET format_version = 2")
 	requireRefusal(acquire(buildConfig(t, server.GetURL())), "format version 2")
 }
+
+func TestIncompleteLogIsRefused(t *testing.T) {
+	server, config := createStore(t)
+	s := acquireStore(t, config)
+	requireNoError(t, errors.Join(putValue(s, "part-a", "1"), putValue(s, "part-a", "2"), s.Close()))
+	server.Execute("DELETE FROM lodestone_log WHERE commit_count = 2")
+	_, err := Acquire(t.Context(), config)
+	requireError(t, err, ErrConfig)
+}

@@ -25,6 +25,8 @@ var errTermEnded = errors.New("another daemon has taken over, or the database ha
 type term struct {
 	number, id, commitCount, lossTerm int64
 	sequence                          uint64
+	// checkpointCount is the commit count of the last checkpoint.
+	checkpointCount int64
 	// startTime precedes the statement that began the term.
 	startTime time.Time
 }

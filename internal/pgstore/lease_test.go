@@ -14,7 +14,7 @@ import (
 )
 
 const selectWaitingCommit = `
-	SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%WITH fence%'`
+	SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND query LIKE '%INTO lodestone_log%'`
 
 // waitForRenewal returns once the holder of longLease has made its only renewal.
 func waitForRenewal(server *testenv.Postgres) {
@@ -50,6 +50,13 @@ func TestEndedTermNeitherWritesNorReadsTheServer(t *testing.T) {
 	_, err := getValue(second, "part-a")
 	requireError(t, err, rowstore.ErrUnavailable)
 	requireValue(t, third, "part-a", "")
+
+	requireNoError(t, putValue(third, "part-a", "3"))
+	fourth := takeOver()
+	requireNoError(t, errors.Join(putValue(fourth, "part-a", "4"), third.Err()))
+	requireError(t, runCheckpoint(third), rowstore.ErrUnavailable)
+	requireNoError(t, errors.Join(runCheckpoint(fourth), fourth.Close()))
+	requireValue(t, acquireStore(t, *fourth.config), "part-a", "4")
 }
 
 func TestExpiredLeaseRefusesCachedRows(t *testing.T) {
@@ -105,8 +112,8 @@ func TestCommitThatAwaitsReplicationIsNeitherCancelledNorAcknowledged(t *testing
 	_ = s.fail(s.describeExpiry())
 	requireError(t, <-result, rowstore.ErrUnavailable)
 	requireNoError(t, s.Close())
-	if count := server.QueryInteger("SELECT count(*) FROM lodestone_rows"); count != 0 {
-		t.Fatalf("%d rows are visible without the replica, expected 0", count)
+	if count := server.QueryInteger("SELECT count(*) FROM lodestone_log"); count != 0 {
+		t.Fatalf("%d commits are visible without the replica, expected 0", count)
 	}
 	replica.Start()
 

@@ -72,6 +72,15 @@ func putValue(s *Store, key, value string) error {
 	return s.Update(func(rows rowstore.Rows) error { return rows.Put([]byte(key), []byte(value)) })
 }
 
+// runCheckpoint returns once s has moved all its logged changes into the rows.
+func runCheckpoint(s *Store) error {
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
+	s.startCheckpoint()
+	<-s.log.checkpointDone
+	return s.Err()
+}
+
 func getValue(s *Store, key string) (value string, err error) {
 	err = s.View(func(rows rowstore.Rows) error {
 		value = string(rows.Get([]byte(key)))

@@ -21,14 +21,14 @@ const (
 	pageSizePerRow = 2 << 10
 )
 
-// selectPage returns the commit count with each row, or once without a row, and nothing if the term has ended.
+// selectPage returns the checkpoint's commit count with each row, or once without a row, and nothing if the term has ended.
 // The values beyond the size limit are null, and the server does not read them.
 const selectPage = `
-	SELECT commit_count, key, value FROM lodestone_terms LEFT JOIN (
-		SELECT key, CASE WHEN sum(length(value)) OVER earlier_rows - length(value) < $6 THEN value END AS value
-		FROM lodestone_rows WHERE key >= $3 AND key < $4
-		WINDOW earlier_rows AS (ORDER BY key %[1]s ROWS UNBOUNDED PRECEDING) ORDER BY key %[1]s LIMIT $5
-	) page ON true WHERE term = $1 AND id = $2 AND NOT is_ended`
+	SELECT commit_count, key, value FROM lodestone_checkpoint LEFT JOIN (
+		SELECT key, CASE WHEN sum(length(value)) OVER earlier_rows - length(value) < $5 THEN value END AS value
+		FROM lodestone_rows WHERE key >= $2 AND key < $3
+		WINDOW earlier_rows AS (ORDER BY key %[1]s ROWS UNBOUNDED PRECEDING) ORDER BY key %[1]s LIMIT $4
+	) page ON true WHERE term_id = $1`
 
 var selectFirstPage, selectLastPage = fmt.Sprintf(selectPage, "ASC"), fmt.Sprintf(selectPage, "DESC")
 
@@ -94,9 +94,9 @@ func (s *Store) loadPage(base *version, partition *cachedPartition, request page
 	return result, err
 }
 
-// cachePage stores content, which shows the version read, unless a later commit has changed it.
+// cachePage stores content, which shows the version read, unless a later checkpoint has changed it.
 func (s *Store) cachePage(partition *cachedPartition, content page, read *version) {
-	// A commit is linked before it changes the cache, so it is either seen here or applied after this.
+	// A checkpoint is linked before it changes the cache, so it is either seen here or applied after this.
 	s.cache.changePartition(partition, func() {
 		//safeguard:true database-outdated-page-not-cached
 		if !read.isChangedLater(content.keyRange) {
@@ -114,7 +114,7 @@ func (s *Store) fetchPage(base *version, request pageRequest) (page, *version, e
 	if commitCount < base.commitCount {
 		return page{}, nil, s.fail(errTermEnded)
 	}
-	// The server can show a commit before its reply has reached the writer.
+	// The server can show a checkpoint before its reply has arrived.
 	read := base
 	for read.commitCount < commitCount {
 		select {
@@ -127,7 +127,7 @@ func (s *Store) fetchPage(base *version, request pageRequest) (page, *version, e
 	return result, read, nil
 }
 
-// queryPage returns a page and the commit that it shows. Without the term of s, that is -1.
+// queryPage returns a page and the commit count of its checkpoint. Without the term of s, that is -1.
 func (s *Store) queryPage(request pageRequest) (result page, commitCount int64, err error) {
 	ctx, cancel := context.WithTimeout(s.context, queryTimeout)
 	defer cancel()
@@ -135,7 +135,7 @@ func (s *Store) queryPage(request pageRequest) (result page, commitCount int64, 
 	if request.isDescending {
 		query = selectLastPage
 	}
-	rows, _ := s.readers.Query(ctx, query, s.term.number, s.term.id, request.start, request.end, request.rowLimit,
+	rows, _ := s.readers.Query(ctx, query, s.term.id, request.start, request.end, request.rowLimit,
 		request.rowLimit*pageSizePerRow) // rows.Err returns the error.
 	defer rows.Close()
 	var row Row

@@ -29,7 +29,7 @@ const selectState = `
 		coalesce((SELECT commit_count FROM lodestone_terms WHERE term = $1 AND id = $2), -1)
 	FROM lodestone_host h JOIN lodestone_terms t USING (term)`
 
-// beginTerm changes nothing if the lease was renewed. It waits for a running commit of the previous term.
+// beginTerm changes nothing if the lease was renewed. It waits for a running commit or checkpoint of the previous term.
 const beginTerm = `
 	WITH lease AS (
 		UPDATE lodestone_host SET term = term + 1, renewal_count = 0, lease_ms = $3
@@ -37,10 +37,13 @@ const beginTerm = `
 	), previous AS (
 		UPDATE lodestone_terms SET is_ended = true WHERE term = $1 AND EXISTS (SELECT FROM lease)
 		RETURNING commit_count, sequence
+	), checkpoint AS (
+		UPDATE lodestone_checkpoint SET term_id = $4 WHERE EXISTS (SELECT FROM lease) RETURNING commit_count
 	), next AS (
 		INSERT INTO lodestone_terms SELECT $1 + 1, $4, $5, commit_count, sequence FROM previous
 	)
-	SELECT commit_count, sequence, loss_term FROM lease LEFT JOIN previous ON true`
+	SELECT previous.commit_count, sequence, loss_term, checkpoint.commit_count
+	FROM lease LEFT JOIN previous ON true LEFT JOIN checkpoint ON true`
 
 // leaseState changes with each renewal.
 type leaseState struct{ termID, renewalCount int64 }
@@ -223,7 +226,7 @@ func (s *standby) beginTerm(ctx context.Context, current state) (*term, error) {
 	begun := &term{number: current.term + 1, id: generateTermID(), startTime: time.Now()}
 	s.attemptedTermIDs[begun.id] = true
 	err := s.session.QueryRow(ctx, beginTerm, current.term, current.renewalCount, s.config.Lease.Milliseconds(),
-		begun.id, s.timeline).Scan(&begun.commitCount, &begun.sequence, &begun.lossTerm)
+		begun.id, s.timeline).Scan(&begun.commitCount, &begun.sequence, &begun.lossTerm, &begun.checkpointCount)
 	if isNoRows(err) {
 		return nil, nil
 	} else if err := s.session.checkCommit(err); err != nil {

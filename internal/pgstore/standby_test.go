@@ -34,7 +34,9 @@ func pollOnce(t *testing.T, config Config) {
 
 // restoreEarlierCommit does to the current term what a disk snapshot of the server would. It keeps the timeline.
 func restoreEarlierCommit(server *testenv.Postgres) {
-	server.Execute("UPDATE lodestone_terms SET commit_count = commit_count - 1 WHERE NOT is_ended")
+	server.Execute(`
+		UPDATE lodestone_terms SET commit_count = commit_count - 1 WHERE NOT is_ended;
+		DELETE FROM lodestone_log WHERE commit_count = (SELECT max(commit_count) FROM lodestone_log)`)
 }
 
 func TestLastHolderVerifiesThePromotionOfASynchronousReplica(t *testing.T) {

@@ -36,12 +36,16 @@ type Store struct {
 
 	readers *pgxpool.Pool
 	cache   *cache
-	// head is the last acknowledged commit.
-	head atomic.Pointer[version]
+	// head is the last acknowledged commit. It changes under headMutex.
+	head      atomic.Pointer[snapshot]
+	headMutex sync.Mutex
+	// checkpointer belongs to the running checkpoint.
+	checkpointer *session
 
-	// writerMutex admits one Update, and guards writer.
+	// writerMutex admits one Update, and guards the fields below.
 	writerMutex sync.Mutex
 	writer      *session
+	log         logBuffer
 }
 
 // openStore takes over leaseSession, which has begun the term.
@@ -50,7 +54,9 @@ func openStore(config *Config, file *positionFile, leaseSession *session, begun 
 	s.context, s.cancel = context.WithCancelCause(context.Background())
 	s.leaseContext, s.cancelLease = context.WithCancel(context.Background())
 	s.leaseExpiry.Store(new(begun.startTime.Add(config.Lease)))
-	s.head.Store(newVersion(begun.commitCount, begun.sequence))
+	base := newVersion(begun.checkpointCount)
+	s.head.Store(&snapshot{commitCount: begun.commitCount, sequence: begun.sequence, base: base})
+	s.log = logBuffer{changes: newChangeSet(), checkpointSize: defaultCheckpointSize}
 	s.workers.Go(s.keepLease)
 	// A file that still called the previous term final would verify a timeline that lacks this one.
 	err = file.write(s.getPosition(false))
@@ -68,6 +74,12 @@ func (s *Store) connect() (err error) {
 	s.readers, err = s.config.openReaders(s.context)
 	if err == nil {
 		s.writer, err = s.config.openSession(s.context)
+	}
+	if err == nil {
+		s.checkpointer, err = s.config.openSession(s.context)
+	}
+	if err == nil {
+		err = s.replayLog()
 	}
 	if err != nil {
 		return classifyError(err)
@@ -103,7 +115,7 @@ func (s *Store) Update(write func(rowstore.Rows) error) error {
 	if err := cmp.Or(t.RunAtomically(func() error { return write(t) }), s.Err()); err != nil {
 		return err
 	}
-	if t.changes.Len() == 0 && t.sequence == t.base.sequence {
+	if t.changes.Len() == 0 && t.sequence == t.state.sequence {
 		return nil
 	}
 	if err := s.commit(t); err != nil {
@@ -130,6 +142,7 @@ func (s *Store) Close() error {
 	}
 	s.leaseSession.close()
 	s.writer.close()
+	s.checkpointer.close()
 	if s.readers != nil {
 		go s.readers.Close() // It waits for an unreachable server.
 	}

@@ -17,17 +17,20 @@ import (
 
 var errReadOnly = errors.New("the transaction is read-only")
 
-// changeSet holds the uncommitted rows of a transaction. A nil value is a deletion.
+// changeSetDegree keeps the nodes small, since each commit copies those on the paths that it changes.
+const changeSetDegree = 4
+
+// changeSet holds the newest change of each key. A nil value is a deletion.
 type changeSet = btree.BTreeG[Row]
 
 func newChangeSet() *changeSet {
-	return btree.NewG(treeDegree, func(a, b Row) bool { return bytes.Compare(a.Key, b.Key) < 0 })
+	return btree.NewG(changeSetDegree, func(a, b Row) bool { return bytes.Compare(a.Key, b.Key) < 0 })
 }
 
 // transaction implements rowstore.Rows. It holds no connection and no lock.
 type transaction struct {
 	store    *Store
-	base     *version
+	state    *snapshot
 	sequence uint64
 	readErr  error
 	// changes is nil in a View. inherited is the changes of the parent in a worker of RunInParallel, or nil.
@@ -42,18 +45,32 @@ type undoRecord struct {
 }
 
 func (s *Store) beginTransaction() *transaction {
-	base := s.head.Load()
-	return &transaction{store: s, base: base, sequence: base.sequence}
+	state := s.head.Load()
+	return &transaction{store: s, state: state, sequence: state.sequence}
 }
 
 func (t *transaction) Sequence() uint64         { return t.sequence }
 func (t *transaction) SetSequence(value uint64) { t.sequence = value }
 
 func (t *transaction) Get(key []byte) []byte {
-	if rows := t.readPage(pageRequest{keyRange{key, buildNextKey(key)}, false, minPageRows}).rows; len(rows) > 0 {
+	layers := t.listLayers()
+	for _, changes := range slices.Backward(layers[:]) {
+		if changes == nil || t.readErr != nil {
+			continue
+		}
+		if change, exists := changes.Get(Row{Key: key}); exists {
+			return change.Value
+		}
+	}
+	if rows := t.readBasePage(pageRequest{keyRange{key, buildNextKey(key)}, false, minPageRows}).rows; len(rows) > 0 {
 		return rows[0].Value
 	}
 	return nil
+}
+
+// listLayers returns, oldest first, the changes that the base of t lacks. Each may be nil.
+func (t *transaction) listLayers() [4]*changeSet {
+	return [...]*changeSet{t.state.frozen, t.state.active, t.inherited, t.changes}
 }
 
 func (t *transaction) Ascend(start, end []byte) iter.Seq2[[]byte, []byte] {
@@ -84,16 +101,22 @@ func (t *transaction) scanRows(first pageRequest) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// readPage is [Store.readPage] with the changes of t. After a failure its page has no row.
-func (t *transaction) readPage(request pageRequest) (result page) {
+// readBasePage is [Store.readPage]. After a failure its page is empty.
+func (t *transaction) readBasePage(request pageRequest) (result page) {
 	if t.readErr == nil {
-		result, t.readErr = t.store.readPage(t.base, request)
+		result, t.readErr = t.store.readPage(t.state.base, request)
 	}
 	if t.readErr != nil {
 		return page{}
 	}
-	for _, changes := range [...]*changeSet{t.inherited, t.changes} {
-		if changes != nil {
+	return result
+}
+
+// readPage is readBasePage with the layers of t.
+func (t *transaction) readPage(request pageRequest) page {
+	result := t.readBasePage(request)
+	for _, changes := range t.listLayers() {
+		if changes != nil && !result.isEmpty() {
 			result.rows = applyChanges(result.rows, listChanges(changes, result.keyRange))
 		}
 	}
@@ -102,6 +125,15 @@ func (t *transaction) readPage(request pageRequest) (result page) {
 
 func listChanges(changes *changeSet, keys keyRange) (rows []Row) {
 	changes.AscendRange(Row{Key: keys.start}, Row{Key: keys.end}, func(row Row) bool {
+		rows = append(rows, row)
+		return true
+	})
+	return rows
+}
+
+func listAllChanges(changes *changeSet) []Row {
+	rows := make([]Row, 0, changes.Len())
+	changes.Ascend(func(row Row) bool {
 		rows = append(rows, row)
 		return true
 	})

@@ -101,7 +101,7 @@ func commitChanges(s *Store, seed uint64, previous model, publish func(model)) e
 	})
 }
 
-// Each View must show one commit, although its reads overlap later commits and evictions.
+// Each View must show one commit, although its reads overlap later commits, checkpoints and evictions.
 func TestConcurrentViewsAgreeWithAModel(t *testing.T) {
 	_, config := createStore(t)
 	var modelsBySequence sync.Map
@@ -109,7 +109,7 @@ func TestConcurrentViewsAgreeWithAModel(t *testing.T) {
 	modelsBySequence.Store(sequence, current)
 	for _, size := range []int64{cacheSize, 600_000, 20_000} {
 		s := acquireStore(t, config)
-		s.cache = newCache(size)
+		s.cache, s.log.checkpointSize = newCache(size), 100_000
 		var readers errgroup.Group
 		var isDone atomic.Bool
 		for reader := range uint64(3) {
@@ -143,10 +143,12 @@ func TestConcurrentViewsAgreeWithAModel(t *testing.T) {
 func TestViewDoesNotShowLaterChangesOfUncachedRows(t *testing.T) {
 	_, config := createStore(t)
 	s := acquireStore(t, config)
-	requireNoError(t, errors.Join(putValue(s, "part-a", "1"), putValue(s, "part-b", "1")))
+	requireNoError(t, errors.Join(putValue(s, "part-a", "1"), putValue(s, "part-b", "1"), runCheckpoint(s)))
 	requireNoError(t, s.View(func(rows rowstore.Rows) error {
-		requireNoError(t, errors.Join(putValue(s, "part-a", "2"), putValue(s, "part-a", "3"), putValue(s, "part-c", "2")))
+		requireNoError(t, errors.Join(putValue(s, "part-a", "2"), runCheckpoint(s)))
+		requireNoError(t, errors.Join(putValue(s, "part-a", "3"), putValue(s, "part-c", "2")))
 		requireNoError(t, s.Update(func(rows rowstore.Rows) error { return rows.Delete([]byte("part-b")) }))
+		requireNoError(t, runCheckpoint(s))
 		content := ""
 		for key, value := range rows.Ascend([]byte("part"), []byte("part-z")) {
 			content += fmt.Sprintf("%s=%s ", key, value)
@@ -160,13 +162,13 @@ func TestViewDoesNotShowLaterChangesOfUncachedRows(t *testing.T) {
 	requireValue(t, s, "part-b", "")
 }
 
-func TestPageThatACommitHasOvertakenIsNotCached(t *testing.T) {
+func TestPageThatACheckpointHasOvertakenIsNotCached(t *testing.T) {
 	_, config := createStore(t)
 	s, keys := acquireStore(t, config), keyRange{[]byte("part"), []byte("part-z")}
-	requireNoError(t, putValue(s, "part-a", "1"))
+	requireNoError(t, errors.Join(putValue(s, "part-a", "1"), runCheckpoint(s)))
 	partition, _ := s.cache.usePartition(keys.start)
-	outdated, read, err := s.fetchPage(s.head.Load(), pageRequest{keyRange: keys, rowLimit: minPageRows})
-	requireNoError(t, errors.Join(err, putValue(s, "part-a", "2")))
+	outdated, read, err := s.fetchPage(s.head.Load().base, pageRequest{keyRange: keys, rowLimit: minPageRows})
+	requireNoError(t, errors.Join(err, putValue(s, "part-a", "2"), runCheckpoint(s)))
 	s.cachePage(partition, outdated, read)
 	requireValue(t, s, "part-a", "2")
 }

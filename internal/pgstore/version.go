@@ -2,20 +2,20 @@ package pgstore
 
 import "sync/atomic"
 
-// version is the state after one commit. The cache and the server show a reader only their newest rows, so each
+// version is the state of lodestone_rows after one checkpoint. The cache and the server show a reader only their newest rows, so each
 // version links to its successor, whose previous rows turn those back. A version lives as long as its readers.
 type version struct {
+	// commitCount is that of the last commit in the checkpoint.
 	commitCount int64
-	sequence    uint64
-	// previousRows has, ascending, the value that each key of this commit had before it, or nil.
+	// previousRows has, ascending, the value that each key of this checkpoint had before it, or nil.
 	previousRows []Row
 	next         atomic.Pointer[version]
 	// hasNext is closed once next is set.
 	hasNext chan struct{}
 }
 
-func newVersion(commitCount int64, sequence uint64) *version {
-	return &version{commitCount: commitCount, sequence: sequence, hasNext: make(chan struct{})}
+func newVersion(commitCount int64) *version {
+	return &version{commitCount: commitCount, hasNext: make(chan struct{})}
 }
 
 // revertPage returns the rows of p as of v. p must have been read earlier, and each of its rows be as of v or of a

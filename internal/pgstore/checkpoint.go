@@ -11,17 +11,18 @@ import (
 // selectValues precedes writeRows, so that no lock is held while its result waits for a slow client.
 const selectValues = "SELECT key, value FROM lodestone_rows WHERE key = ANY($1)"
 
-// writeRows is a whole commit. The server has all of it before it takes a lock, so a paused client holds none.
+// writeRows is a whole checkpoint. Like appendCommit, it is one statement.
 const writeRows = `
 	WITH fence AS (
-		UPDATE lodestone_terms SET commit_count = commit_count + 1, sequence = $4
-		WHERE term = $1 AND id = $2 AND commit_count = $3 AND NOT is_ended RETURNING true
+		UPDATE lodestone_checkpoint SET commit_count = $3 WHERE term_id = $1 AND commit_count = $2 RETURNING true
+	), truncated AS (
+		DELETE FROM lodestone_log WHERE commit_count > $2 AND commit_count <= $3 AND EXISTS (SELECT FROM fence)
 	), deleted AS (
-		DELETE FROM lodestone_rows WHERE key = ANY($5) AND EXISTS (SELECT FROM fence)
+		DELETE FROM lodestone_rows WHERE key = ANY($4) AND EXISTS (SELECT FROM fence)
 	), inserted AS (
-		INSERT INTO lodestone_rows SELECT unnest($6::bytea[]), unnest($7::bytea[]) WHERE EXISTS (SELECT FROM fence)
+		INSERT INTO lodestone_rows SELECT unnest($5::bytea[]), unnest($6::bytea[]) WHERE EXISTS (SELECT FROM fence)
 	), replaced AS (
-		INSERT INTO lodestone_rows SELECT unnest($8::bytea[]), unnest($9::bytea[]) WHERE EXISTS (SELECT FROM fence)
+		INSERT INTO lodestone_rows SELECT unnest($7::bytea[]), unnest($8::bytea[]) WHERE EXISTS (SELECT FROM fence)
 		ON CONFLICT (key) DO UPDATE SET value = excluded.value
 	)
 	SELECT * FROM fence`
@@ -33,8 +34,8 @@ func (c *columns) addRow(row Row) {
 	c.keys, c.values = append(c.keys, row.Key), append(c.values, row.Value)
 }
 
-// commitPlan is the arguments of one commit.
-type commitPlan struct {
+// checkpointPlan is the arguments of one checkpoint.
+type checkpointPlan struct {
 	// previousRows lacks the values of uncachedKeys.
 	previousRows              []Row
 	uncachedKeys, deletedKeys [][]byte
@@ -56,8 +57,8 @@ func splitByPartition(rows []Row) iter.Seq[[]Row] {
 	}
 }
 
-func (s *Store) planCommit(changes []Row) *commitPlan {
-	plan := &commitPlan{previousRows: make([]Row, 0, len(changes))}
+func (s *Store) planCheckpoint(changes []Row) *checkpointPlan {
+	plan := &checkpointPlan{previousRows: make([]Row, 0, len(changes))}
 	for run := range splitByPartition(changes) {
 		partition := s.cache.findPartition(run[0].Key)
 		if partition == nil {
@@ -73,7 +74,7 @@ func (s *Store) planCommit(changes []Row) *commitPlan {
 	return plan
 }
 
-func (p *commitPlan) addChange(change Row, previous []byte, isKnown bool) {
+func (p *checkpointPlan) addChange(change Row, previous []byte, isKnown bool) {
 	p.previousRows = append(p.previousRows, Row{change.Key, previous})
 	if !isKnown {
 		p.uncachedKeys = append(p.uncachedKeys, change.Key)
@@ -89,21 +90,18 @@ func (p *commitPlan) addChange(change Row, previous []byte, isKnown bool) {
 	}
 }
 
-// commit stores the changes of t in one round trip, and then publishes them. The caller holds writerMutex.
-func (s *Store) commit(t *transaction) error {
-	changes := make([]Row, 0, t.changes.Len())
-	t.changes.Ascend(func(change Row) bool {
-		changes = append(changes, change)
-		return true
-	})
-	plan := s.planCommit(changes)
-	if err := s.sendCommit(t, plan); err != nil {
-		return err
+// writeCheckpoint moves the frozen changes of state from the log into the rows, and then into the cache.
+// It returns the version that has them.
+func (s *Store) writeCheckpoint(state *snapshot) (*version, error) {
+	changes := listAllChanges(state.frozen)
+	plan := s.planCheckpoint(changes)
+	if err := s.sendCheckpoint(state, plan); err != nil {
+		return nil, err
 	}
-	next := newVersion(t.base.commitCount+1, t.sequence)
+	next := newVersion(state.commitCount)
 	next.previousRows = plan.previousRows
-	t.base.next.Store(next)
-	close(t.base.hasNext)
+	state.base.next.Store(next)
+	close(state.base.hasNext)
 	for run := range splitByPartition(changes) {
 		if partition := s.cache.findPartition(run[0].Key); partition != nil {
 			s.cache.changePartition(partition, func() {
@@ -113,12 +111,11 @@ func (s *Store) commit(t *transaction) error {
 			})
 		}
 	}
-	s.head.Store(next)
-	return nil
+	return next, nil
 }
 
-// sendCommit also completes plan.previousRows.
-func (s *Store) sendCommit(t *transaction, plan *commitPlan) error {
+// sendCheckpoint also completes plan.previousRows.
+func (s *Store) sendCheckpoint(state *snapshot, plan *checkpointPlan) error {
 	var batch pgx.Batch
 	if len(plan.uncachedKeys) > 0 {
 		batch.Queue(selectValues, plan.uncachedKeys).Query(func(rows pgx.Rows) error {
@@ -131,14 +128,14 @@ func (s *Store) sendCommit(t *transaction, plan *commitPlan) error {
 			return err
 		})
 	}
-	batch.Queue(writeRows, s.term.number, s.term.id, t.base.commitCount, t.sequence, plan.deletedKeys,
+	batch.Queue(writeRows, s.term.id, state.base.commitCount, state.commitCount, plan.deletedKeys,
 		plan.inserted.keys, plan.inserted.values, plan.replaced.keys, plan.replaced.values,
 	).QueryRow(func(row pgx.Row) error { return row.Scan(nil) })
 	ctx, cancel := context.WithTimeout(s.context, queryTimeout)
 	defer cancel()
-	err := s.writer.SendBatch(ctx, &batch).Close()
+	err := s.checkpointer.SendBatch(ctx, &batch).Close()
 	if isNoRows(err) {
 		return errTermEnded
 	}
-	return s.writer.checkCommit(err)
+	return s.checkpointer.checkCommit(err)
 }
