@@ -209,13 +209,14 @@ func waitUntilUnavailable(h *testHost) {
 	for _, d := range h.listDaemons() {
 		waitUntil(t, func() error {
 			ready, readyErr := h.sendOnce(t.Context(), d, hostRequest{line: "GET /readyz"})
-			read, readErr := h.sendOnce(t.Context(), d, hostRequest{line: "GET /v1/wallets", token: h.administratorToken})
+			read, readErr := h.sendOnce(t.Context(), d, hostRequest{"GET /v1/wallets", h.administratorToken, "", ""})
 			health, healthErr := h.sendOnce(t.Context(), d, hostRequest{line: "GET /healthz"})
 			if ready.Code == "unavailable" && read.Code == "unavailable" && health.status == http.StatusOK {
 				return nil
 			}
 			return errors.Join(readyErr, readErr, healthErr,
-				fmt.Errorf("the statuses are %d, %d and %d, expected 503, 503 and 200", ready.status, read.status, health.status))
+				fmt.Errorf("the statuses are %d, %d and %d, expected 503, 503 and 200",
+					ready.status, read.status, health.status))
 		})
 	}
 }
@@ -353,12 +354,11 @@ func TestMoveToDatabaseIsSafeToKill(t *testing.T) {
 	h.setDatabase(server.GetURL())
 	f.runCommand(cli.ExitLocked, h.buildMoveArguments()...)
 	h.killDaemon(onFile)
-	serveDatabase := append([]string{"wallet", "serve", "--listen", "127.0.0.1:0", "--dir", h.directory}, h.databaseFlags...)
+	serveDatabase := []string{"wallet", "serve", "--listen", "127.0.0.1:0", "--dir", h.directory}
+	serveDatabase = append(serveDatabase, h.databaseFlags...)
 
 	// The command is killed while a commit awaits a replica that does not exist. That commit then succeeds.
-	server.Execute("ALTER SYSTEM SET synchronous_standby_names = missing")
-	server.Execute("SELECT pg_reload_conf()")
-	server.WaitForRow("SELECT WHERE current_setting('synchronous_standby_names') <> ''")
+	server.RequireReplica("missing")
 	move := f.startCommand(h.buildMoveArguments()...)
 	server.WaitForRow("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
 	if !move.killProcess() {
@@ -394,14 +394,16 @@ func TestMoveToDatabaseIsSafeToKill(t *testing.T) {
 	h.databaseFlags = append(flags, "--passphrase-file", passphrasePath)
 	h.startDaemon(h.createStandbyDirectory())
 	for key, expected := range map[string]hostResponse{"first": first, "second": second} {
-		if repeat := h.requireCode(alice.buildSend(key, 1), ""); !repeat.IsRepeat || repeat.Payment != expected.Payment {
+		repeat := h.requireCode(alice.buildSend(key, 1), "")
+		if !repeat.IsRepeat || repeat.Payment != expected.Payment {
 			t.Errorf("the send under %q does not repeat", key)
 		}
 	}
 	h.requireCode(alice.buildSend("third", 1), "")
 	h.requireCode(closed.buildRead("balance"), "account_closed")
 	const selectClearRows = `
-		SELECT count(*) FROM (SELECT * FROM lodestone_rows UNION ALL SELECT unnest(keys), unnest(new_values) FROM lodestone_log) r
+		SELECT count(*)
+		FROM (SELECT * FROM lodestone_rows UNION ALL SELECT unnest(keys), unnest(new_values) FROM lodestone_log) stored
 		WHERE position('in-clear' IN key || value) > 0`
 	if server.QueryInteger(selectClearRows) > 0 {
 		t.Error("a row shows the ID of a wallet")

@@ -207,7 +207,8 @@ func (h *testHost) sendRequest(request hostRequest) (hostResponse, error) {
 			return response, nil
 		}
 		if time.Now().After(deadline) || h.f.t.Context().Err() != nil {
-			return response, fmt.Errorf("%s: code %q and error %w after %v", request.line, response.Code, err, longTimeout)
+			timeoutErr := fmt.Errorf("%s: code %q after %v", request.line, response.Code, longTimeout)
+			return response, errors.Join(timeoutErr, err)
 		}
 		h.retryCount.Add(1)
 		h.preferredIndex.CompareAndSwap(index, index+1)
@@ -218,7 +219,7 @@ func (h *testHost) sendRequest(request hostRequest) (hostResponse, error) {
 func (h *testHost) sendForSuccess(request hostRequest) (hostResponse, error) {
 	response, err := h.sendRequest(request)
 	if err == nil && response.status != http.StatusOK {
-		err = fmt.Errorf("%s with key %q: status %d, code %s", request.line, request.key, response.status, response.Code)
+		err = fmt.Errorf("%s with key %q: status %d, %s", request.line, request.key, response.status, response.Code)
 	}
 	return response, err
 }
@@ -228,7 +229,8 @@ func (h *testHost) requireCode(request hostRequest, expected string) hostRespons
 	h.f.t.Helper()
 	response, err := h.sendRequest(request)
 	if err != nil || response.Code != expected {
-		h.f.t.Fatalf("%s with key %q: code %q, error %v, expected code %q", request.line, request.key, response.Code, err, expected)
+		h.f.t.Fatalf("%s with key %q: code %q, error %v, expected code %q",
+			request.line, request.key, response.Code, err, expected)
 	}
 	return response
 }
@@ -270,7 +272,7 @@ func (h *testHost) createAccount(id string) (hostedAccount, error) {
 }
 
 func (h *testHost) replaceToken(id string) (hostedAccount, error) {
-	response, err := h.sendForSuccess(hostRequest{line: "POST /v1/wallets/" + id + "/token", token: h.administratorToken})
+	response, err := h.sendForSuccess(hostRequest{"POST /v1/wallets/" + id + "/token", h.administratorToken, "", ""})
 	return hostedAccount{id, response.Token}, err
 }
 
@@ -292,5 +294,6 @@ func (a hostedAccount) buildSend(key string, coinCount int) hostRequest {
 }
 
 func (a hostedAccount) buildReceive(key, payment string) hostRequest {
-	return hostRequest{"POST /wallets/" + a.id + "/v1/receive", a.token, key, `{"payment":"` + strings.TrimSpace(payment) + `"}`}
+	body := `{"payment":"` + strings.TrimSpace(payment) + `"}`
+	return hostRequest{"POST /wallets/" + a.id + "/v1/receive", a.token, key, body}
 }

@@ -136,6 +136,6 @@ func (h *Host) shareFleet(current *fleet.Fleet) {
 		err = h.database.StoreFleet(current.Encode())
 	}
 	if err != nil {
-		slog.Warn("the succession is not stored in the database; a standby must learn it from the servers", "error", err)
+		slog.Warn("the succession is not in the database; a standby must learn it from the servers", "error", err)
 	}
 }

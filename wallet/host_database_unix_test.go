@@ -25,7 +25,7 @@ func TestHostOfAnEarlierReleaseMovesToADatabase(t *testing.T) {
 	server := testenv.StartPostgres(t)
 	options := buildDatabaseOptions(server)
 	for _, directory := range copyVersion2Fixture(t, "host") {
-		server.Execute("DROP TABLE IF EXISTS lodestone_host, lodestone_terms, lodestone_rows")
+		server.Execute("DROP TABLE IF EXISTS lodestone_host, lodestone_rows")
 		requireError(t, wallet.MoveHostToDatabase(t.Context(), directory, options), nil)
 		host := must(wallet.OpenHost(t.Context(), directory, options))
 		for _, id := range []string{"alice", "bob", "carol"} {
@@ -34,7 +34,8 @@ func TestHostOfAnEarlierReleaseMovesToADatabase(t *testing.T) {
 			requireEqual(t, "balance after a repeated send", w.Balance(), wallet.Balance{Owned: 8, Sent: 2})
 			requireEqual(t, "operation count", len(must(w.History(wallet.HistoryQuery{})).Operations), 2)
 		}
-		requireError(t, errors.Join(host.Close(), os.Remove(filepath.Join(directory, walletstore.PositionFileName))), nil)
+		requireError(t, host.Close(), nil)
+		requireError(t, os.Remove(filepath.Join(directory, walletstore.PositionFileName)), nil)
 		_, err := wallet.OpenHost(t.Context(), directory, wallet.Options{})
 		requireError(t, err, wallet.ErrInDatabase)
 	}

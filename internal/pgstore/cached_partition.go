@@ -65,7 +65,7 @@ func (p *cachedPartition) findValue(key []byte) (value []byte, isKnown bool) {
 	return nil, found.isKnown
 }
 
-// readFirstPage returns the known start of keys, with at most limit rows. Its range is empty if the first key is unknown.
+// readFirstPage returns the known start of keys, with at most limit rows. Without one, its range is empty.
 func (p *cachedPartition) readFirstPage(keys keyRange, limit int) page {
 	if !p.findInterval(keys.start).isKnown {
 		return page{}

@@ -23,7 +23,8 @@ const createTables = `
 		is_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_only_row));
 	CREATE TABLE IF NOT EXISTS lodestone_terms (
 		term bigint PRIMARY KEY, id bigint NOT NULL, timeline text NOT NULL, commit_count bigint NOT NULL,
-		sequence bigint NOT NULL, is_ended boolean NOT NULL DEFAULT false, start_time timestamptz NOT NULL DEFAULT now());
+		sequence bigint NOT NULL, is_ended boolean NOT NULL DEFAULT false,
+		start_time timestamptz NOT NULL DEFAULT now());
 	CREATE TABLE IF NOT EXISTS lodestone_checkpoint (
 		term_id bigint NOT NULL, commit_count bigint NOT NULL,
 		is_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_only_row));

@@ -21,9 +21,8 @@ func TestURLWithAPasswordIsRefusedWithoutQuotingIt(t *testing.T) {
 			t.Errorf("CheckURL(%q) = %v, expected ErrConfig without the password", url, err)
 		}
 	}
-	for _, url := range []string{"postgres://user@127.0.0.1:5432,[::1]:5433/name", "postgres:///name?host=/run/postgresql"} {
-		requireNoError(t, CheckURL(url))
-	}
+	requireNoError(t, CheckURL("postgres://user@127.0.0.1:5432,[::1]:5433/name"))
+	requireNoError(t, CheckURL("postgres:///name?host=/run/postgresql"))
 }
 
 func TestOnlyAnActivatedStoreOfTheSameKeyIsAcquired(t *testing.T) {

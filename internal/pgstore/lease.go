@@ -38,7 +38,7 @@ func isNoRows(err error) bool { return errors.Is(err, pgx.ErrNoRows) }
 func (s *Store) Err() error {
 	// The monotonic clock stops while the machine is suspended, and the wall clock can be set back.
 	if now, expiry := time.Now(), *s.leaseExpiry.Load(); now.After(expiry) || now.Round(0).After(expiry) {
-		s.fail(s.describeExpiry())
+		_ = s.fail(s.describeExpiry())
 	}
 	select {
 	case <-s.context.Done():
@@ -83,7 +83,8 @@ func (s *Store) renewLease(lease time.Duration) error {
 	ctx, cancel := context.WithDeadline(s.leaseContext, *s.leaseExpiry.Load())
 	defer cancel()
 	commitCount := s.head.Load().commitCount
-	err := s.leaseSession.QueryRow(ctx, renewLease, s.term.number, s.term.id, commitCount, lease.Milliseconds()).Scan(nil)
+	row := s.leaseSession.QueryRow(ctx, renewLease, s.term.number, s.term.id, commitCount, lease.Milliseconds())
+	err := row.Scan(nil)
 	if isNoRows(err) {
 		return errTermEnded
 	} else if errors.Is(err, context.DeadlineExceeded) {

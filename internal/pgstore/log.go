@@ -115,13 +115,15 @@ func (s *Store) commit(t *transaction) error {
 	head := s.changeHead(func(head *snapshot) {
 		head.commitCount, head.sequence, head.active = head.commitCount+1, t.sequence, s.log.changes.Clone()
 	})
-	if head.frozen == nil && s.log.size >= s.log.checkpointSize || s.log.size >= maxLogCheckpoints*s.log.checkpointSize {
+	dueCount := s.log.size / s.log.checkpointSize
+	if dueCount > 0 && head.frozen == nil || dueCount >= maxLogCheckpoints {
 		s.startCheckpoint()
 	}
 	return nil
 }
 
-// startCheckpoint waits for the previous checkpoint, and starts one of all logged changes. The caller holds writerMutex.
+// startCheckpoint waits for the previous checkpoint, and starts one of all logged changes.
+// The caller holds writerMutex.
 func (s *Store) startCheckpoint() {
 	if s.log.checkpointDone != nil {
 		<-s.log.checkpointDone

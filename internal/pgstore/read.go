@@ -21,8 +21,8 @@ const (
 	pageSizePerRow = 2 << 10
 )
 
-// selectPage returns the checkpoint's commit count with each row, or once without a row, and nothing if the term has ended.
-// The values beyond the size limit are null, and the server does not read them.
+// selectPage returns the checkpoint's commit count with each row, or once without a row, and nothing if the term has
+// ended. The values beyond the size limit are null, and the server does not read them.
 const selectPage = `
 	SELECT commit_count, key, value FROM lodestone_checkpoint LEFT JOIN (
 		SELECT key, CASE WHEN sum(length(value)) OVER earlier_rows - length(value) < $5 THEN value END AS value

@@ -45,29 +45,30 @@ func (m model) changeRows(random *rand.Rand, rows rowstore.Rows, partition, coun
 // checkRows compares one random lookup and one random scan of a partition with m.
 func (m model) checkRows(random *rand.Rand, rows rowstore.Rows, partition int) error {
 	key := buildKey(partition, random.IntN(keysPerPartition))
-	if value, expected := rows.Get(key), m[string(key)]; !bytes.Equal(value, expected) || (value == nil) != (expected == nil) {
+	value, expected := rows.Get(key), m[string(key)]
+	if !bytes.Equal(value, expected) || (value == nil) != (expected == nil) {
 		return fmt.Errorf("Get(%s) = %.8x, expected %.8x", key, value, expected)
 	}
 	first := random.IntN(keysPerPartition)
 	limit := min(first+random.IntN(1<<random.IntN(10)), keysPerPartition)
-	var expected, actual []Row
+	var expectedRows, actual []Row
 	for index := first; index < limit; index++ {
 		if value, exists := m[string(buildKey(partition, index))]; exists {
-			expected = append(expected, Row{buildKey(partition, index), value})
+			expectedRows = append(expectedRows, Row{buildKey(partition, index), value})
 		}
 	}
 	scan := rows.Ascend
 	if random.IntN(2) == 0 {
 		scan = rows.Descend
-		slices.Reverse(expected)
+		slices.Reverse(expectedRows)
 	}
 	for key, value := range scan(buildKey(partition, first), buildKey(partition, limit)) {
 		actual = append(actual, Row{key, value})
 	}
 	isSame := func(a, b Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }
-	if !slices.EqualFunc(actual, expected, isSame) {
+	if !slices.EqualFunc(actual, expectedRows, isSame) {
 		return fmt.Errorf("the scan of partition %d from %d to %d has %d rows, expected %d with other content",
-			partition, first, limit, len(actual), len(expected))
+			partition, first, limit, len(actual), len(expectedRows))
 	}
 	return nil
 }
@@ -80,7 +81,8 @@ func commitChanges(s *Store, seed uint64, previous model, publish func(model)) e
 		parts := make([]model, partitionCount)
 		err := rows.RunInParallel(partitionCount, int(seed%3), func(rows rowstore.Rows, partition int) error {
 			random, part := rand.New(rand.NewPCG(seed, uint64(partition))), maps.Clone(previous)
-			maps.DeleteFunc(part, func(key string, _ []byte) bool { return key[:4] != string(buildKey(partition, 0)[:4]) })
+			prefix := string(buildKey(partition, 0)[:partitionSize])
+			maps.DeleteFunc(part, func(key string, _ []byte) bool { return key[:partitionSize] != prefix })
 			parts[partition] = part
 			err := part.changeRows(random, rows, partition, random.IntN(20))
 			undoErr := rows.RunAtomically(func() error {
@@ -119,7 +121,8 @@ func TestConcurrentViewsAgreeWithAModel(t *testing.T) {
 					err = s.View(func(rows rowstore.Rows) (err error) {
 						expected, _ := modelsBySequence.Load(rows.Sequence())
 						for range random.IntN(30) {
-							err = errors.Join(err, expected.(model).checkRows(random, rows, random.IntN(partitionCount)))
+							partition := random.IntN(partitionCount)
+							err = errors.Join(err, expected.(model).checkRows(random, rows, partition))
 						}
 						return err
 					})

@@ -2,8 +2,9 @@ package pgstore
 
 import "sync/atomic"
 
-// version is the state of lodestone_rows after one checkpoint. The cache and the server show a reader only their newest rows, so each
-// version links to its successor, whose previous rows turn those back. A version lives as long as its readers.
+// version is the state of lodestone_rows after one checkpoint. The cache and the server show a reader only their
+// newest rows, so each version links to its successor, whose previous rows turn those back.
+// A version lives as long as its readers.
 type version struct {
 	// commitCount is that of the last commit in the checkpoint.
 	commitCount int64

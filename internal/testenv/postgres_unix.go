@@ -272,13 +272,21 @@ func (p *Postgres) StartReplica(isSynchronous bool) *Postgres {
 	replica.Start()
 	state := "async"
 	if isSynchronous {
-		p.Execute("ALTER SYSTEM SET synchronous_standby_names = " + name)
-		p.Execute("SELECT pg_reload_conf()")
+		p.RequireReplica(name)
 		state = "sync"
 	}
 	p.WaitForRow(fmt.Sprintf("SELECT FROM pg_stat_replication WHERE application_name = '%s' AND state = 'streaming' "+
 		"AND sync_state = '%s'", name, state))
 	return replica
+}
+
+// RequireReplica makes each later commit of p wait for the replica with the application name.
+func (p *Postgres) RequireReplica(name string) {
+	p.t.Helper()
+	p.Execute("ALTER SYSTEM SET synchronous_standby_names = " + name)
+	p.Execute("SELECT pg_reload_conf()")
+	p.WaitForRow("SELECT WHERE current_setting('synchronous_standby_names') <> ''")
+	p.Execute("CHECKPOINT") // The setting takes effect when the checkpointer has read it.
 }
 
 // Promote makes the replica p a primary.

@@ -28,7 +28,8 @@ const (
 )
 
 func addDatabaseFlags(command *cobra.Command) {
-	command.Flags().String(databaseFlag, "", "PostgreSQL `URL` of the host, without a password: postgres://USER@HOST/NAME")
+	command.Flags().String(databaseFlag, "",
+		"PostgreSQL `URL` of the host, without a password: postgres://USER@HOST/NAME")
 	command.Flags().String(databasePasswordFileFlag, "",
 		"`file` that holds the database's password (default $"+databasePasswordVariable+", $PGPASSWORD or ~/.pgpass)")
 }
@@ -54,7 +55,8 @@ func readDatabaseFlags(command *cobra.Command) (options wallet.DatabaseOptions, 
 		return options, buildUsageError("--%s is %v, expected at least %v",
 			databaseLeaseFlag, options.Lease, pgstore.MinLease)
 	case !isHost(command):
-		return options, buildUsageError("--%s needs a directory with %s and %s, from 'wallet init --hosted' or another daemon",
+		return options, buildUsageError(
+			"--%s needs a directory with %s and %s; copy them, or run 'wallet init --hosted'",
 			databaseFlag, walletstore.HostKeyFileName, walletstore.FleetFileName)
 	}
 	return options, nil
@@ -69,7 +71,7 @@ and disable its file. Serve it with 'wallet serve --database URL' afterwards. Th
 also creates the daemon's missing token files, which a standby needs copies of.
 
 If it is interrupted, run it again.`,
-		Example: "  lodestone wallet move-to-database --dir host --database postgres://lodestone@db.example.net/lodestone",
+		Example: "  lodestone wallet move-to-database --dir host --database postgres://lodestone@db/lodestone",
 		Args:    cobra.NoArgs,
 		RunE:    mapErrors(runMoveToDatabase),
 	}
@@ -126,7 +128,9 @@ func useKeyOwner(command *cobra.Command, use func(opened keyOwner, passphrase st
 			return use(key, passphrase)
 		})
 	}
-	return useWalletOrHost(command, func(opened walletOrHost, passphrase string) error { return use(opened, passphrase) })
+	return useWalletOrHost(command, func(opened walletOrHost, passphrase string) error {
+		return use(opened, passphrase)
+	})
 }
 
 // warnOfMissingSecrets names the files that the daemon is about to create, since another daemon's would differ.
@@ -136,7 +140,7 @@ func (f *serveFlags) warnOfMissingSecrets(command *cobra.Command) {
 		getString(command, webhookSecretFlag),
 	} {
 		if _, err := os.Stat(path); path != "" && errors.Is(err, fs.ErrNotExist) {
-			f.options.Logger.Warn("creating a new secret; copy this file to the other daemons of the host", "path", path)
+			f.options.Logger.Warn("creating a new secret; copy this file to the host's other daemons", "path", path)
 		}
 	}
 }
