@@ -122,7 +122,7 @@ func measureHostBackend(b *testing.B, backend string) {
 	}
 	var active *hostDaemon
 	reportSeconds("start-s", func() { active = h.waitForActiveDaemon(h.startDaemon(h.directory)) })
-	payer.saveNewCoins(concurrentPayerCount + *largeCoinCount)
+	payer.saveNewCoins(concurrentPayerCount)
 	var payers []hostedAccount
 	for index := range concurrentPayerCount {
 		payers = append(payers, h.createFundedAccount(fmt.Sprint("payer-", index), payer, 1))
@@ -149,6 +149,7 @@ func measureHostBackend(b *testing.B, backend string) {
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
 
 	h.attemptTimeout = longTimeout
+	payer.saveNewCoins(*largeCoinCount)
 	large := string(payer.sendCoins(*largeCoinCount).Encode())
 	reportSeconds("large-receive-s", func() { h.requireCode(payers[0].buildReceive("large", large), "") })
 	reportSeconds("large-send-s", func() { h.requireCode(payers[0].buildSend("large-send", *largeCoinCount), "") })
