@@ -34,7 +34,11 @@ func TestHandleOutlastsTheEvictionOfIdleWallets(t *testing.T) {
 	waitUntilEvicted(t, host, 2)
 	requireEqual(t, "alice's second handle", must(host.Wallet("alice")), alice)
 	receivePayment(t, must(host.Wallet("bob")), sendCoins(t, alice, 1).Payment)
-	requireEqual(t, "kind of bob's event", (<-events).Kind, wallet.EventChange)
+	event := <-events
+	for event.Kind == wallet.EventRepair { // A slow server may have missed the mint.
+		event = <-events
+	}
+	requireEqual(t, "kind of bob's event", event.Kind, wallet.EventChange)
 	requireHistoryAddsUp(t, must(host.Wallet("carol")), 2)
 }
 
