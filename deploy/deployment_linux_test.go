@@ -39,10 +39,7 @@ func TestDeploymentFiles(t *testing.T) {
 			d.callHost("/v1/wallets", id, map[string]any{"id": id})
 		}
 		issuer := d.buildContainer("setup")
-		issuer.command = []string{"sh", "-ec", `cd /var/lib/lodestone
-			lodestone wallet init --dir issuer --fleet fleet/fleet.toml
-			lodestone mint 1 --dir issuer --key fleet/mint-key.toml --yes
-			lodestone wallet send 1 --dir issuer --yes`}
+		issuer.command = []string{"sh", "/setup/mint-payment.sh", "1.00"}
 		d.callHost("/wallets/payer/v1/receive", "mint", map[string]any{"payment": d.runContainer(issuer)})
 		d.makePayment()
 

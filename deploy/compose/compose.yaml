@@ -53,7 +53,6 @@ services:
   setup:
     <<: *lodestone
     build: ../..
-    pull_policy: build
     restart: "no"
     depends_on: {}
     entrypoint: [sh, /setup/create-fleet.sh]

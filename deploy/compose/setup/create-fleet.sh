@@ -5,7 +5,7 @@ umask 077
 cd /var/lib/lodestone
 if [ ! -d fleet ]; then
   rm -rf fleet.partial
-  lodestone fleet init --dir fleet.partial --hosts "$(seq -s, -f server-%02g 0 24)"
+  lodestone fleet init --dir fleet.partial --unit USD --decimals 2 --hosts "$(seq -s, -f server-%02g 0 24)"
   mv fleet.partial fleet
   sync .
 fi
