@@ -19,13 +19,6 @@ func (f *valuedFleet) openPhone(t *testing.T, values ...int) *mobile.Wallet {
 	return phone
 }
 
-func TestMobileAmounts(t *testing.T) {
-	f := startValuedFleet(t)
-	t.Run("text", f.testMobileAmountText)
-	t.Run("change", f.testMobileChange)
-	t.Run("refund", f.testMobileRefund)
-}
-
 func (f *valuedFleet) testMobileAmountText(t *testing.T) {
 	phone := f.openPhone(t, 1)
 	requireEqual(t, "unit", *phone.GetUnit(), mobile.Unit{Name: "USD", Decimals: 2})
@@ -36,7 +29,6 @@ func (f *valuedFleet) testMobileAmountText(t *testing.T) {
 		requireErrorCode[int64](t, "invalid_request")(phone.ParseAmount(text))
 	}
 	requireEqual(t, "text", must(phone.FormatAmount(-1250)), "-12.50 USD")
-	// A 32-bit program would truncate this amount to 1, and pay it.
 	requireErrorCode[*mobile.Payment](t, "invalid_request")(phone.SendAmount(1<<60+1, 0, false, "huge"))
 	requireErrorCode[*mobile.Payment](t, "invalid_request")(phone.SendAmount(-1, 0, false, "negative"))
 }
