@@ -33,7 +33,7 @@ Overpayment needs no maximum from the caller, since the host either gets the cha
 
 ## The crash test
 
-It cuts the power at each file operation of a transfer with change, 59 to 78 by the run, and those leave 7 to 9 different states. The first version kept all crashed hosts running until the end, which starved 25 servers on two cores.
+It cuts the power at each file operation of a transfer with change, 55 to 78 by the run, and those leave 7 to 9 different states. The first version kept all crashed hosts running until the end, which starved 25 servers on two cores.
 Now one host in each state finishes by itself, and the others by a repeat.
 
 ## Measurements

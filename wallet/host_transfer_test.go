@@ -230,8 +230,12 @@ func TestTransferThatThePayeeRefusesLaterIsReturned(t *testing.T) {
 		requireError(t, refuse(w), nil)
 		requireTransferError(t, host, request, wallet.ErrTransferReturned)
 		_, _ = w.Cancel(t.Context(), wallet.CancelRequest{All: true}) // The open payee has its change again.
+		operationCount := len(must(w.History(wallet.HistoryQuery{})).Operations)
 		requireTransferError(t, host, request, wallet.ErrTransferReturned)
 		requireEqual(t, "balances", formatBalances(host, request.From, payee), "500 100")
+		// A receive would race a cancel that has not settled.
+		requireEqual(t, "operations of the payee", len(must(w.History(wallet.HistoryQuery{})).Operations),
+			operationCount)
 	}
 }
 
