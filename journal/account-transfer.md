@@ -44,3 +44,6 @@ Now one host in each state finishes by itself, and the others by a repeat.
 |---|---|---|---|
 | Send, then receive | 2,831 (2,732 to 3,181) | 1,058 | 78 ms |
 | Transfer | 2,744 (2,196 to 2,954) | 1,225 | 82 ms |
+
+One pair alone makes 84 transfers a second (63 to 86), and 100 payments with two calls (96 to 101). So a transfer saves a request and the caller's recovery code, but no time.
+`BenchmarkLargeTransfer`, one run: 5 coins take 22 ms (two calls: 31 ms), and 100,000 coins take 5.6 s (4.9 s).

@@ -67,10 +67,11 @@ With 256 pairs of accounts, three interleaved runs gave these medians and ranges
 | Receiver never answers | 2,914 (2,610 to 3,398) | 1,004 | all |
 
 The ranges overlap, so these runs show no cost of the log or of a webhook, and no gain.
+One pair alone made 97 payments a second before the log, 100 with it, and 87 (84 to 99) with the 20 ms receiver. There each event or two is a request and a commit of the cursor, and the CPU time of a payment is 5.6, 6.0 and 7.1 ms.
 
-`BenchmarkEventLog`, one run with batches of 256:
+`BenchmarkEventLog`, one run:
 
 | Events in the log | Open | First page | Read all | Deliver all |
 |---|---|---|---|---|
-| 1,000 | 5.9 ms | 0.15 ms | 1.8 ms | 0.13 s |
-| 1,000,000 | 5.4 ms | 0.17 ms | 2.0 s | 9.9 s |
+| 1,000 | 5.4 ms | 0.14 ms | 3.5 ms | 0.12 s |
+| 1,000,000 | 5.1 ms | 0.12 ms | 2.4 s | 8.1 s |
