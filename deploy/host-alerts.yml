@@ -32,9 +32,9 @@ groups:
       - alert: LodestoneHostRequestsFailing
         # Probes and scrapes always succeed, and would hide the failures of a host with few payments.
         expr: >-
-          sum by (host) (rate(lodestone_wallet_requests_total{route=~".*/v1/(send|receive|cancel|transfers?)",
+          sum by (host) (rate(lodestone_wallet_requests_total{route=~".*/v1/(send|receive|cancel|transfer)",
           code=~"no_quorum|timeout|busy|result_unavailable|internal|storage_failed"}[5m]))
-          / sum by (host) (rate(lodestone_wallet_requests_total{route=~".*/v1/(send|receive|cancel|transfers?)",
+          / sum by (host) (rate(lodestone_wallet_requests_total{route=~".*/v1/(send|receive|cancel|transfer)",
           code!="unavailable"}[5m])) > 0.05
         for: 5m
         labels: {severity: page}
