@@ -52,7 +52,8 @@ func Parse(text []byte) (*Fleet, error) {
 		return nil, err
 	}
 	if document.ID != hex.EncodeToString(parsed.ID[:]) {
-		return nil, fmt.Errorf("%w: id is %.40q, but the keys give %x; a key or the server order was altered, or a value", ErrInvalid, document.ID, parsed.ID)
+		return nil, fmt.Errorf("%w: id is %.40q, but the keys give %x; "+
+			"a key or the server order was altered, or a value", ErrInvalid, document.ID, parsed.ID)
 	}
 	return parsed, nil
 }

@@ -114,7 +114,8 @@ func TestAmountsAreParsedExactlyOrRefused(t *testing.T) {
 	if amount, err := (fleet.Unit{}).ParseAmount("12.0"); err == nil {
 		t.Errorf("12.0 is %d without a unit, expected an error", amount)
 	}
-	for amount, expected := range map[int]string{0: "0.00 USD", 5: "0.05 USD", -50: "-0.50 USD", 123456: "1234.56 USD"} {
+	expectedTexts := map[int]string{0: "0.00 USD", 5: "0.05 USD", -50: "-0.50 USD", 123456: "1234.56 USD"}
+	for amount, expected := range expectedTexts {
 		if text := dollar.FormatAmount(amount); text != expected {
 			t.Errorf("%d is %q, expected %q", amount, text, expected)
 		}

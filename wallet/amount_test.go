@@ -161,7 +161,8 @@ func (f *valuedFleet) testFalseValues(t *testing.T) {
 	coins := bytes.Clone(body[:len(body)-4])
 	for _, servers := range []*fleet.Fleet{f.Description, f.first} {
 		for _, forged := range [][]byte{
-			armor.Encode("payment", coins), armor.EncodeVersion("payment", 2, binary.BigEndian.AppendUint32(coins, 200)),
+			armor.Encode("payment", coins),
+			armor.EncodeVersion("payment", 2, binary.BigEndian.AppendUint32(coins, 200)),
 		} {
 			payee := f.createWallet(t, servers)
 			_, err := payee.Receive(t.Context(), wallet.ReceiveRequest{Payment: must(wallet.ParsePayment(forged))})

@@ -68,7 +68,8 @@ type TransferResult struct {
 	IsWithheld bool `json:"is_withheld,omitempty"`
 	// Unit is the fleet's, or zero.
 	Unit fleet.Unit `json:"unit,omitzero"`
-	// LostIDs is the value of the pending coins whose IDs another mint has won. Only a repeat of their mint gives them new ones.
+	// LostIDs is the value of the pending coins whose IDs another mint has won. Only a repeat of their mint
+	// gives them new ones.
 	LostIDs int `json:"lost_ids,omitempty"`
 	// Coins is ascending by ID.
 	Coins []CoinOutcome `json:"coins"`

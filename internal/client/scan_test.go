@@ -77,7 +77,8 @@ func TestScanSkipsOnlyTheIDsThatEveryServerShowsAsEmpty(t *testing.T) {
 				return true
 			}
 			end := uint64(request.Scan.Start) + uint64(request.Scan.Count)
-			reply.Scan = &wire.ScanReply{Count: request.Scan.Count, Limit: limit, EmptyCount: uint32(usedID - min(end, usedID))}
+			emptyCount := uint32(usedID - min(end, usedID))
+			reply.Scan = &wire.ScanReply{Count: request.Scan.Count, Limit: limit, EmptyCount: emptyCount}
 			starts[request.Scan.Start], hasReadCoin = true, hasReadCoin || request.Scan.Start <= usedID && end > usedID
 			f.queueDelay = time.Millisecond
 			if server == fakeTarget { // It answers first, and lacks the coin.
@@ -85,7 +86,9 @@ func TestScanSkipsOnlyTheIDsThatEveryServerShowsAsEmpty(t *testing.T) {
 			}
 			return true
 		}
-		f.client.Scan(includesUnlabeled, time.Minute, nil, func(_ []coin.Version, err error) { isComplete = err == nil })
+		f.client.Scan(includesUnlabeled, time.Minute, nil, func(_ []coin.Version, err error) {
+			isComplete = err == nil
+		})
 		f.runFor(10 * fakeRoundTrip)
 		if !isComplete || !hasReadCoin || len(starts) > 10 {
 			t.Errorf("isComplete is %t and hasReadCoin %t after %d pages, expected both after at most 10",

@@ -20,7 +20,8 @@ func TestMalformedAmountsAreRefusedAndChangeNothing(t *testing.T) {
 		"amount=12.50", "amount=12,50", "amount=1e3", "amount=-1", "amount=0", "amount=9007199254740992",
 		"amount=2&required_count=2", "all_or_nothing=yes", "all_or_nothing",
 	} {
-		h.requireResponse(token, "POST /wallets/alice/v1/receive?"+query+" {}", http.StatusBadRequest, "invalid_request")
+		h.requireResponse(token, "POST /wallets/alice/v1/receive?"+query+" {}",
+			http.StatusBadRequest, "invalid_request")
 	}
 	h.requireResponse(token, "GET /wallets/alice/v1/lookup?idempotency_key=order", http.StatusNotFound, "not_found")
 }

@@ -63,7 +63,8 @@ func (m *metrics) addBalance(getBalance func() wallet.Balance) {
 		wallet.StateOwned: func() int { return getBalance().Owned }, wallet.StateSent: func() int { return getBalance().Sent },
 		wallet.StateIncoming: func() int { return getBalance().Incoming }, wallet.StateRotating: func() int { return getBalance().Rotating },
 	} {
-		m.addGauge("coins", "The value of the coins in each state.", prometheus.Labels{"state": string(state)}, getCount)
+		m.addGauge("coins", "The value of the coins in each state.",
+			prometheus.Labels{"state": string(state)}, getCount)
 	}
 	m.addGauge("suspect_coins", "Coins that are not known to pass on all 25 servers.", nil, func() int { return getBalance().Suspect })
 }

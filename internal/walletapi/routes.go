@@ -38,7 +38,10 @@ func listWalletRoutes() []route {
 		{http.MethodGet, "/v1/history", accessWallet, []string{"before", "after", "limit"}, false, serveJSON((*call).listHistory)},
 		{http.MethodGet, "/v1/history/{id}", accessWallet, nil, false, serveJSON((*call).getOperation)},
 		{http.MethodGet, "/v1/lookup", accessWallet, []string{keyParameter}, false, serveJSON((*call).findOperation)},
-		{http.MethodGet, "/v1/payments/{id}", accessWallet, []string{qrParameter}, false, servePayment((*call).getPayment)},
+		{
+			http.MethodGet, "/v1/payments/{id}", accessWallet, []string{qrParameter}, false,
+			servePayment((*call).getPayment),
+		},
 		{http.MethodPost, sendPath, accessWallet, nil, true, servePayment((*call).sendCoins)},
 		{http.MethodPost, "/v1/preview", accessWallet, []string{requiredCountParameter, timeoutParameter}, false, serveJSON((*call).previewPayment)},
 		{http.MethodPost, "/v1/receive", accessWallet, receiveParameters, true, serveTransfer((*call).receivePayment)},

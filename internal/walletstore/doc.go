@@ -92,12 +92,12 @@
 //   - 4 (Operation): kind byte; if 128 is added to it, a report state byte;
 //     ID varint, Unix time in ms varint, idempotency key bytes, request digest bytes, server
 //     set varint, coin count varint; for each coin: ID varint, generation varint, status byte; claim time in ms or 0,
-//     varint; balance change as a varint of its 64-bit two's complement; if 64 is added to the kind byte, the value of the
-//     uncertain coins as a varint; if 16 is added, the restore ID at the start of a mint as a varint; if 32 is added, an
-//     extension: a flags varint, then with flag 1 a summary's value for each status, as varints; with flag 2 a
-//     repayment: state byte (0 due, 1 none, 2 change, 3 refund, 4 withheld), and varints of the price, the linked
-//     operation's ID, the count of the change's coins, and the ID and generation of each; and with flag 4 a peer:
-//     its account's ID as bytes, and varints of the amount that it keeps and of its restore ID
+//     varint; balance change as a varint of its 64-bit two's complement; if 64 is added to the kind byte, the value of
+//     the uncertain coins as a varint; if 16 is added, the restore ID at the start of a mint as a varint; if 32 is
+//     added, an extension: a flags varint, then with flag 1 a summary's value for each status, as varints; with flag 2
+//     a repayment: state byte (0 due, 1 none, 2 change, 3 refund, 4 withheld), and varints of the price, the linked
+//     operation's ID, the count of the change's coins, and the ID and generation of each; and with flag 4 a peer: its
+//     account's ID as bytes, and varints of the amount that it keeps and of its restore ID
 //
 //   - 5 (Wallet): ID bytes, empty outside a host; seed, 32 bytes; flags byte: 1 its coins have labels, 2 its account
 //     is closed

@@ -23,7 +23,10 @@ var goldenEntries = []struct {
 	{client.Entry{Kind: client.EntryChecked, Server: 24, Incarnations: 3}, "071000001803"},
 	{client.Entry{Kind: client.EntryAdopted, Version: buildVersion(1, 2), Memo: coin.Memo{0xEF, 7: 1}, Stamp: 300, RepairStamp: 301, RepairedServers: 5},
 		"08e0010102" + "ef00000000000001" + "ac02" + "ad0205"},
-	{client.Entry{Kind: client.EntrySaved, Version: buildVersion(1, 2), Value: 500, IsReserved: true}, "0280300102f403"},
+	{
+		client.Entry{Kind: client.EntrySaved, Version: buildVersion(1, 2), Value: 500, IsReserved: true},
+		"0280300102f403",
+	},
 }
 
 func TestEntriesMatchGoldenVectors(t *testing.T) {

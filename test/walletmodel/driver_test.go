@@ -184,7 +184,8 @@ func (d *httpDriver) attemptRequest(r *request, f fault) (wallet.TransferResult,
 		return answer.TransferResult, errNoAnswer
 	case err != nil, response.StatusCode == http.StatusOK && r.isSaved(answer.TransferResult):
 		return answer.TransferResult, err
-	case answer.Result != nil && !r.isSaved(*answer.Result) && (response.StatusCode >= 500) == (answer.Result.Pending > 0):
+	case answer.Result != nil && !r.isSaved(*answer.Result) &&
+		(response.StatusCode >= 500) == (answer.Result.Pending > 0):
 		return *answer.Result, nil
 	default:
 		return answer.TransferResult, fmt.Errorf("status %d with the body %+v", response.StatusCode, answer)

@@ -143,7 +143,8 @@ func (s *repaymentSchedule) checkValue(walletIndex int, w *wallet.Wallet) error 
 	}
 	balance, expected := w.Balance(), s.amounts[walletIndex]
 	if total != expected || balance.Owned != expected || balance.Reserved+balance.Sent+balance.Incoming > 0 {
-		return fmt.Errorf("wallet %d has the history %d and %+v, expected %d owned", walletIndex, total, balance, expected)
+		return fmt.Errorf("wallet %d has the history %d and %+v, expected %d owned",
+			walletIndex, total, balance, expected)
 	}
 	if walletIndex == payeeIndex && repaymentCount != s.keyCount {
 		return fmt.Errorf("the payee has %d repayments, expected %d", repaymentCount, s.keyCount)

@@ -27,7 +27,8 @@ type valueFlags struct {
 }
 
 func (f *valueFlags) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&f.unit.Name, unitFlag, "", "`name` of the unit of amounts, such as USD; it never changes")
+	command.Flags().StringVar(&f.unit.Name, unitFlag, "",
+		"`name` of the unit of amounts, such as USD; it never changes")
 	command.Flags().IntVar(&f.unit.Decimals, decimalsFlag, 0, "`number` of decimal places of --unit, such as 2")
 	command.Flags().StringSliceVar(&f.denominations, denominationsFlag, nil,
 		"comma-separated `values` of coins, each 1, 2 or 5 times a power of 10 (default all up to 1000 whole units)")

@@ -37,7 +37,8 @@ func parseUnitAmount(command *cobra.Command, unit fleet.Unit, name, text string)
 	}
 	isWholeNumber := strings.Trim(text, " 0123456789") == ""
 	if isWholeNumber && unit.Decimals > 0 && !cli.IsJSON(command) {
-		command.PrintErrf("%s is %s, because a whole number counts the smallest unit.\n", name, unit.FormatAmount(amount))
+		command.PrintErrf("%s is %s, because a whole number counts the smallest unit.\n",
+			name, unit.FormatAmount(amount))
 	}
 	return amount, nil
 }

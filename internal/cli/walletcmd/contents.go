@@ -17,9 +17,10 @@ const defaultPageSize = 50
 
 func newBalanceCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:     "balance",
-		Short:   "Show the balance",
-		Long:    "Add up the coins as the wallet, or all wallets of a host, last knew them. It asks no server; 'check' does.",
+		Use:   "balance",
+		Short: "Show the balance",
+		Long: "Add up the coins as the wallet, or all wallets of a host, last knew them. " +
+			"It asks no server; 'check' does.",
 		Example: "  lodestone wallet balance --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, arguments []string) error {

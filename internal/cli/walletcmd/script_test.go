@@ -126,7 +126,8 @@ func signProposal(script *testscript.TestScript, _ bool, arguments []string) {
 	for server := range fleet.SignatureThreshold {
 		path := fmt.Sprintf("signature-%d.toml", server)
 		script.Check(script.Exec("lodestone", "fleet", "sign", "--fleet", servers.GetFleetPath(), "--output", path,
-			"--operator-dir", servers.GetOperatorDirectory(server), "--fingerprint", proposal.GetFingerprint(), arguments[0]))
+			"--operator-dir", servers.GetOperatorDirectory(server),
+			"--fingerprint", proposal.GetFingerprint(), arguments[0]))
 		amendment = append(amendment, path)
 	}
 	script.Check(script.Exec("lodestone", amendment...))

@@ -70,7 +70,8 @@ func TestSearchOfAllDenominationsStaysSmall(t *testing.T) {
 		stocks = append(stocks, Stock{5 * power, 1}, Stock{2 * power, 1}, Stock{power, 1})
 	}
 	stocks = append(stocks, Stock{2, 1 << 30})
-	if allocationCount := testing.AllocsPerRun(1, func() { SelectCoins(stocks, 1_999_999_999) }); allocationCount > 100 {
+	allocationCount := testing.AllocsPerRun(1, func() { SelectCoins(stocks, 1_999_999_999) })
+	if allocationCount > 100 {
 		t.Errorf("the search made %v allocations, expected at most 100", allocationCount)
 	}
 }

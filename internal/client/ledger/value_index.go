@@ -177,7 +177,8 @@ func (l *Ledger) GetAmounts() Amounts {
 
 // FindIntentValue returns the Value of the intent that entry ends with a credit, or 0.
 func (l *Ledger) FindIntentValue(entry *Entry) coin.Value {
-	if intent := l.intents[coin.Version{Coin: entry.Version.Coin, Generation: entry.Version.Generation - 1}]; intent != nil {
+	previousVersion := coin.Version{Coin: entry.Version.Coin, Generation: entry.Version.Generation - 1}
+	if intent := l.intents[previousVersion]; intent != nil {
 		return intent.Value
 	}
 	return 0

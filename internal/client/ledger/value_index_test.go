@@ -32,14 +32,17 @@ func sumHoldings(l *Ledger) (amounts Amounts, spendable int) {
 
 func TestAmountsAndSelectionsFollowAnyEntries(t *testing.T) {
 	kinds := []EntryKind{
-		EntryIntent, EntrySaved, EntrySaved, EntrySaved, EntryRejected, EntrySent, EntrySpent, EntryReserved, EntryReleased,
+		EntryIntent, EntrySaved, EntrySaved, EntrySaved, EntryRejected, EntrySent, EntrySpent,
+		EntryReserved, EntryReleased,
 	}
 	for seed := range uint64(100) {
 		random, l := rand.New(rand.NewPCG(seed, 0)), New()
 		for step := range 300 {
 			id := coin.ID(random.IntN(min(1+step/4, 20)))
-			entry := Entry{Kind: kinds[random.IntN(len(kinds))], Value: getTestValue(id), IsReserved: random.IntN(9) == 8}
-			entry.Version = coin.Version{Coin: id, Generation: l.holdings[id].generation + coin.Generation(random.IntN(2))}
+			entry := Entry{Kind: kinds[random.IntN(len(kinds))], Value: getTestValue(id)}
+			entry.IsReserved = random.IntN(9) == 8
+			generation := l.holdings[id].generation + coin.Generation(random.IntN(2))
+			entry.Version = coin.Version{Coin: id, Generation: generation}
 			entry.Tokens = make([]coin.SpendToken, random.IntN(2))
 			if random.IntN(100) == 0 {
 				entry = BuildGapEntry(RestoreID(step+1), CauseRestore)
@@ -58,7 +61,8 @@ func TestAmountsAndSelectionsFollowAnyEntries(t *testing.T) {
 			compacted.Apply(&entry)
 		}
 		if !slices.Equal(compacted.GetHoldings(), l.GetHoldings()) || compacted.GetAmounts() != l.GetAmounts() {
-			t.Fatalf("seed %d: the compacted ledger has %+v, expected %+v", seed, compacted.GetAmounts(), l.GetAmounts())
+			t.Fatalf("seed %d: the compacted ledger has %+v, expected %+v",
+				seed, compacted.GetAmounts(), l.GetAmounts())
 		}
 	}
 }

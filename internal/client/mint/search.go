@@ -27,8 +27,8 @@ type search struct {
 	ranges []coin.ValueRange
 }
 
-// FindIDs passes to done the lowest count free IDs with value, ascending, which it has added to reservations. The caller
-// releases them. After the timeout or an error done receives none. The only error of its own is [ErrNoFreeID].
+// FindIDs passes to done the lowest count free IDs with value, ascending, which it has added to reservations. The
+// caller releases them. After the timeout or an error done receives none. The only error of its own is [ErrNoFreeID].
 func FindIDs(c *rpc.Caller, reservations *Reservations, value coin.Value, count int, timeout time.Duration,
 	done func([]coin.ID, error),
 ) engine.Cancel {

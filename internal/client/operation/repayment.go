@@ -120,7 +120,8 @@ func (c *Call) planRepayment(locked client.Locked, coins []Coin, offers []client
 func (c *Call) checkAllOrNothing(locked client.Locked, coins []Coin) error {
 	// Until the search of a gap has ended, the transfer of a forgotten receive can pass for a new one.
 	//safeguard:false repayment-waits-for-search
-	if c.request.Key != "" && c.request.mayRepay() && locked.IsRestoring() && c.request.RestoreID != locked.GetRestoreID() {
+	if c.request.Key != "" && c.request.mayRepay() && locked.IsRestoring() &&
+		c.request.RestoreID != locked.GetRestoreID() {
 		return errKeyInSearch
 	}
 	hasOpenCoin := slices.ContainsFunc(coins, func(item Coin) bool { return item.Status == StatusOpen })
@@ -154,7 +155,8 @@ func (e *ChangeError) Describe(amount string) string {
 	} else if errors.Is(e.cause, client.ErrTooManyCoins) {
 		reason = "the wallet would need too many small coins"
 	}
-	return fmt.Sprintf("%v: %s for change of %s; no coin was taken; ask for the exact amount", ErrNoChange, reason, amount)
+	return fmt.Sprintf("%v: %s for change of %s; no coin was taken; ask for the exact amount",
+		ErrNoChange, reason, amount)
 }
 
 // Unwrap returns ErrNoChange.

@@ -20,7 +20,8 @@ var intentStatuses = [...]Status{
 // It settles the all-or-nothing receives, and leaves their reports to their repeats, which return their repayments.
 // isDeferred is [Request.IsDeferred].
 func (m *Machine) StartResume(isDeferred bool, now time.Time, wake func()) *Call {
-	return &Call{machine: m, request: Request{IsDeferred: isDeferred, Time: now}, wake: wake, next: func(c *Call) State {
+	request := Request{IsDeferred: isDeferred, Time: now}
+	return &Call{machine: m, request: request, wake: wake, next: func(c *Call) State {
 		// An intent that is listed first, and synced, has its operation in the history for as long as it is pending.
 		c.orphans = m.client.ListIntentVersions()
 		return c.commit(nil, (*Call).findResumable)

@@ -95,7 +95,8 @@ func (t *Tracker) findTracked(stored *Record) *Record {
 func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 	version, held := entry.Version, coin.Version{Coin: entry.Version.Coin, Generation: entry.HeldGeneration}
 	payer, payee := t.settleCoins(entry, now)
-	amount, found := entry.Value.GetAmount(), Coin{Version: version, Value: entry.Value, Status: StatusSaved, Memo: entry.Memo}
+	amount := entry.Value.GetAmount()
+	found := Coin{Version: version, Value: entry.Value, Status: StatusSaved, Memo: entry.Memo}
 	switch entry.Kind {
 	case client.EntrySpent:
 		if held == version {

@@ -49,7 +49,8 @@ func (app *application) runRepaymentMove(g *generator, a *operationWallet) {
 	case draw < 8:
 		amount := choose(g, 1, 1, 3, 3, 4, 6, 8)
 		request := operation.Request{Kind: operation.KindSend, Count: amount, MaxAmount: amount + choose(g, 0, 1, 9, 9)}
-		app.addOrder(a, choose(g, a, app.wallets[1-a.index], app.wallets[1-a.index], app.wallets[1-a.index]), request, true)
+		other := app.wallets[1-a.index]
+		app.addOrder(a, choose(g, a, other, other, other), request, true)
 	case draw < 9:
 		app.settleReceives(drawCopy(g, a))
 	default:

@@ -45,7 +45,8 @@ func crashDuringReceive(app *application, isRefund bool, commitNumber int) (hasC
 	payee.open()
 	// A rotate of every coin that is not reserved must leave the repayment intact.
 	for _, id := range coinIDs[:firstKeyCoinIndex+2] {
-		payee.runRequest(operation.Request{Kind: operation.KindRotate, IDs: []coin.ID{id}}, func(operation.Result, error) {})
+		rotation := operation.Request{Kind: operation.KindRotate, IDs: []coin.ID{id}}
+		payee.runRequest(rotation, func(operation.Result, error) {})
 	}
 	return hasCrashed
 }
