@@ -91,6 +91,7 @@ func (t *ticketSet) deriveProofs(scratch *boxScratch, reply *wire.CollectReply, 
 			engine.DeriveTree(seed, t.size, t.coins[index], numbers, &tree)
 			root = tree.Root()
 		}
+		//safeguard:replace bench-fix-has-the-owners-an numbers[t.shares.Target] => coin.AuthenticityNumber{}
 		t.proofs[index] = wire.Proof{Number: numbers[t.shares.Target], Tag: coin.BuildTag(root, t.details[index].Memo)}
 	})
 }

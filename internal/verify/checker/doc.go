@@ -15,8 +15,8 @@
 //   - server_showed_other_tag: After a save, no server shows that generation with another tag.
 //   - holding_without_save: At the end, a wallet can spend only coins that it saved last.
 //   - coin_lost: At the end, the last saver holds the coin, and 13 servers hold its record.
-//   - coin_unhealed: Every other coin passes on all 25. If a vote or fix named it, each server also shows the root
-//     that the owner's seed gives, and issues a ticket against the owner's AN.
+//   - coin_unhealed: Every other coin passes on all 25. If a vote or fix named it, or a host may have fixed it, each
+//     server also shows the root that the owner's seed gives, and issues a ticket against the owner's AN.
 //   - fix_without_13_tickets: An accepted fix carried tickets that 13 other servers had issued to that wallet for that
 //     coin, generation, target and epoch.
 //   - fix_with_expired_tickets: 13 of those had been received at most 30 s before the fix was first sent.

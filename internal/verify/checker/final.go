@@ -23,6 +23,8 @@ func (s *coinState) addFinalAnswer(e *Event, index int) {
 		s.final.passing.setMembers(servers, isHolder && report.HasNumber && !report.IsFenced && report.Vote == Tag{})
 	case e.Coins[index][1] != s.generation:
 	case e.Op == "ticket":
+		// The record lacks the fixes of hosts, so this test may be the only sign of one.
+		s.isWritten = true
 		s.final.authenticating.setMember(e.Server, e.Results[index] == "pass")
 	case e.Op == "admit" && !s.isWritten: // Records of version 1 audit the unwritten coins this way.
 		result := e.Results[index]

@@ -267,6 +267,14 @@ func TestFinalAuditRules(t *testing.T) {
 		buildPaidCase("12 servers", func(b *recordBuilder) { b.addAudit(12, 2, payeeTag) }, "coin_lost"),
 		buildPaidCase("earlier owner", func(b *recordBuilder) { b.addAudit(25, 1, initialTag) }, "coin_lost"),
 		buildPaidCase("wrong AN", auditThen("ticket", buildResult("bad_proof")), "coin_unhealed"),
+		ruleCase{name: "wrong AN from a fix that the record lacks", expected: []string{"coin_unhealed"},
+			build: func(b *recordBuilder) {
+				passAll(b)
+				for server := range ServerCount - 1 {
+					b.addReply(server, "ticket", 1, fields{"type": "audit"}, buildResult("pass"))
+				}
+				b.addReply(ServerCount-1, "ticket", 1, fields{"type": "audit"}, buildResult("bad_proof"))
+			}},
 		buildPaidCase("no AN", auditThen("check", buildReport(2, payeeTag, fields{"has_number": false})), "coin_unhealed"),
 		buildPaidCase("fence", auditThen("check", buildReport(2, payeeTag, fields{"fenced": true})), "coin_unhealed"),
 		buildPaidCase("vote", auditThen("check", buildReport(2, payeeTag, fields{"vote": rivalTag})), "coin_unhealed"),

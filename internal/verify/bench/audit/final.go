@@ -62,10 +62,13 @@ func (a *Auditor) AuditCoins(
 
 // auditOnce audits ids, which are ascending, and returns those that do not pass on every server.
 func (a *finalAudit) auditOnce(ctx context.Context, ids []coin.ID) []coin.ID {
-	versions := map[bool][]coin.Version{}
+	versions, members := map[bool][]coin.Version{}, a.recorder.Members
 	for _, id := range ids {
 		saved := a.recorder.Checker.GetCoin(uint32(id))
-		versions[saved.IsWritten] = append(versions[saved.IsWritten], coin.Version{Coin: id, Generation: coin.Generation(saved.Generation)})
+		// A server stores the AN of a fix unverified, and the checker sees no fix of a host.
+		isWritten := saved.IsWritten || a.recorder.Tracker.MayBeFixed(members.GetCoinIndex(id))
+		version := coin.Version{Coin: id, Generation: coin.Generation(saved.Generation)}
+		versions[isWritten] = append(versions[isWritten], version)
 	}
 	var group sync.WaitGroup
 	maxBatchCount := 2 * runtime.GOMAXPROCS(0)

@@ -239,6 +239,9 @@ func (t *Tracker) markFailing(e reply, index int, state *coinState) {
 	}
 }
 
+// MayBeFixed reports whether a wallet may have sent a fix of the current generation of the coin at index.
+func (t *Tracker) MayBeFixed(index int) bool { return t.getCoin(index).isFixSent }
+
 // MarkAudited records that the final audit showed the coin at index passing on every server.
 func (t *Tracker) MarkAudited(index int) {
 	t.updateCoin(index, func(state *coinState) {

@@ -271,6 +271,10 @@ func TestHiddenWalletsAreFollowedByInspectionAlone(t *testing.T) {
 	f.incarnations++
 	f.inspectCoin(target, passing)
 	f.expectCauses(HealedByFix)
+	if !f.MayBeFixed(0) || f.MayBeFixed(1) {
+		t.Errorf("MayBeFixed is %t for the lost coin and %t for the other, expected true and false",
+			f.MayBeFixed(0), f.MayBeFixed(1))
+	}
 }
 
 func TestInspectedHealingIsConfirmedWhenItsOwnerKnows(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package fracture measures when coins fracture and heal, from the fault schedule
 // and the events of a run. The servers' own times of installs only date a healing that those events show.
-// No verdict depends on it.
+// A verdict depends on it only through the coins whose ANs the final audit tests.
 package fracture
 
 import (
