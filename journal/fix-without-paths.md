@@ -23,6 +23,7 @@ The target no longer knows that an AN belongs to the root. Only a holder of 13 t
 | A payee, whose bound token no longer matches | Its next ballot has the path, which authorizes a vote whatever AN is stored. The payer has gained one round trip of delay, which it could also get by voting for itself. |
 | A payee who is told `invalid` | That verdict counts the records' roots, never refusals. |
 | A payee whose altered payment gets votes | The payer would need an AN whose token equals a given value. With one AN on all servers that is a collision of 128 bits, as it was before. |
+| The other tenants of a host | They are delayed, which this table first missed. A wrong AN keeps the boxes of a whole part closed, [until the host has split it](fix-and-relay-check.md). |
 | The next owner | A vote's AN is still verified by its path, and a new record drops the old AN. |
 | The owner, by a stranger | The stranger must guess a 64-bit MAC online, on each of 13 servers. Before, a guessed MAC was useless without the AN. |
 | The owner, by a fault of its own memory | That server then has a wrong AN, as after a fault of its own disk. The coin still passes on the others, and its next transfer ends the damage. |

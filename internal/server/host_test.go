@@ -177,7 +177,7 @@ func TestSweepLeavesClaimedCoinsToTheCheckForClaims(t *testing.T) {
 // The host opens a box only with the issuer's tag of every coin in it.
 func TestCoinWithWrongTagGetsAPartOfItsOwn(t *testing.T) {
 	t.Parallel()
-	const coinCount, accountCount, wrongCoin = 64, 8, 3
+	const coinCount, accountCount, wrongCoin = 256, 64, 3
 	f, h := newHostFleet(t, coinCount, accountCount)
 	entries := h.accounts[wrongCoin].entries
 	entries[slices.IndexFunc(entries, func(e client.Entry) bool { return e.Version.Coin == wrongCoin })].Memo = coin.Memo{1}

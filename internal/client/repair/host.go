@@ -20,8 +20,11 @@ const (
 	// minHostReferralCount relays must call the target unreachable before a host leaves the others too.
 	minHostReferralCount = 3
 	// MaxSharedRefusalCount is the highest Coin.RefusalCount at which a coin shares a part with other accounts.
-	// A coin with a wrong tag voids the tickets of its whole part.
+	// A coin with a wrong tag, or whose tenant has given the issuers wrong ANs, voids the tickets of its whole part.
 	MaxSharedRefusalCount = 2
+	// At MaxSharedRefusalCount, only accounts that are equal modulo accountClassCount share a part.
+	// The other classes then pass, so that their accounts are neither loaded nor given parts of their own.
+	accountClassCount = 32
 )
 
 // HostOptions configures the Scheduler of a host.
@@ -132,9 +135,11 @@ func (r *Scheduler) getPartKey(c *Coin) uint32 {
 	case r.getHost() == nil || c.RefusalCount == 0:
 		return 0
 	//safeguard:true host-isolates-coin-that-voids-tickets
-	case c.RefusalCount <= MaxSharedRefusalCount:
+	case c.RefusalCount < MaxSharedRefusalCount:
 		return 1
+	case c.RefusalCount == MaxSharedRefusalCount:
+		return 2 + c.Account%accountClassCount
 	default:
-		return 2 + c.Account
+		return 2 + accountClassCount + c.Account
 	}
 }

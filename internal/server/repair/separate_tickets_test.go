@@ -3,6 +3,7 @@ package repair
 import (
 	"testing"
 
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
@@ -16,7 +17,8 @@ func TestSeparateTicketsAreVerifiedOneByOne(t *testing.T) {
 		"valid tickets":      {func(*wire.Request) {}, 0b110},
 		"one altered MAC":    {func(request *wire.Request) { request.Tickets[0].MAC[0]++ }, 0b100},
 		"one altered expiry": {func(request *wire.Request) { request.Tickets[1].Expiry++ }, 0b010},
-		"another tag":        {func(request *wire.Request) { request.Proofs[0].Tag[0]++ }, 0},
+		"another root":       {func(request *wire.Request) { request.Proofs[0].Tag[0]++ }, 0},
+		"another memo":       {func(request *wire.Request) { request.Proofs[0].Tag[len(coin.Tag{})-1]++ }, 0},
 	} {
 		request, view := buildFixRequest()
 		test.change(request)
