@@ -29,7 +29,8 @@ const (
 	defaultConnectTimeout = time.Second
 	// queryTimeout bounds the wait for a read or a commit. The server ends the statement earlier.
 	queryTimeout = 35 * time.Second
-	maxReaders   = 8
+	// defaultMaxReaders applies unless the URL has pool_max_conns.
+	defaultMaxReaders = 32
 )
 
 // ErrConfig means that the URL, the password, the role's privileges or the database's content are wrong, so that
@@ -116,7 +117,10 @@ func (c *Config) openReaders(ctx context.Context) (*pgxpool.Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.MaxConns, config.BeforeConnect = maxReaders, c.setPassword
+	config.BeforeConnect = c.setPassword
+	if !strings.Contains(c.URL, "pool_max_conns=") {
+		config.MaxConns = defaultMaxReaders
+	}
 	return pgxpool.NewWithConfig(ctx, config)
 }
 
