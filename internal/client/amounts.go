@@ -54,10 +54,12 @@ func (l Locked) SelectAmount(order Order) ([]coin.Version, error) {
 	return l.client.engine.Ledger.SelectAmount(order)
 }
 
-// IsReserved reports whether the wallet holds exactly version, as owned and reserved.
+// IsReserved reports whether the wallet holds exactly version as reserved, and has no transfer that can spend it.
+// Anyone can offer it with other spend tokens, which the servers refuse.
 func (l Locked) IsReserved(version coin.Version) bool {
 	holding, _ := l.client.engine.Ledger.GetHolding(version.Coin)
-	return holding.Version == version && holding.IsReserved && holding.State == StateOwned
+	isBeingSpent := l.HasIntent(version) && l.CheckOffer(Offer{Version: version}) == nil
+	return holding.Version == version && holding.IsReserved && !isBeingSpent
 }
 
 // ReceiveReserving is Receive that reserves the held versions, atomically with its new intents if it has any.

@@ -107,6 +107,8 @@ type Entry struct {
 	IsReserved bool
 	// IsNewRecord means that no forgotten transfer has created the version of an EntrySaved. It is not stored.
 	IsNewRecord bool
+	// WasSaved means that a quorum had the record of an EntrySaved before the first ballot. It is not stored.
+	WasSaved bool
 	// Mark is that of the coin which an EntrySaved or EntryAdopted credits, or which an EntryIntent will.
 	Mark Mark
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.

@@ -77,6 +77,7 @@ type Coin struct {
 	Value  coin.Value
 	Status Status
 	// Memo is that of the record which a copy of the wallet saved for this coin, or zero. It shows the copy's key.
+	// An all-or-nothing receive also has it if the servers had its own record before its first ballot.
 	Memo coin.Memo
 	// HasLostRace means that another mint has created the coin. It has no intent, and is open until it is replaced.
 	HasLostRace bool

@@ -261,7 +261,7 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		if item.isAdopted() {
 			saved.Kind, saved.Fate = ledger.EntryAdopted, cmp.Or(t.manager.findSentFate(spent, saved.Memo), saved.Fate)
 		}
-		saved.IsNewRecord = t.manager.hasNewRecord(item.intent)
+		saved.IsNewRecord, saved.WasSaved = t.manager.hasNewRecord(item.intent), item.intent.wasSaved
 		return append(entries, saved)
 	}
 	entries = t.manager.appendRejection(entries, item)

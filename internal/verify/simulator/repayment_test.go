@@ -75,7 +75,7 @@ func TestRepaymentSurvivesACrashAtEveryCommit(t *testing.T) {
 
 // repeatInEarlierState presents an overpayment to wallet A, and then to an earlier state of A that has
 // minted a coin for other change. That state runs beside A if isTwin, and has then searched before the payment.
-func repeatInEarlierState(app *application, isTwin, hasSearched bool) {
+func repeatInEarlierState(app *application, isTwin, isAcknowledged, hasSearched bool) {
 	o, a := sendOverpayment(app), app.wallets[walletA]
 	earlier := a
 	if isTwin {
@@ -89,7 +89,9 @@ func repeatInEarlierState(app *application, isTwin, hasSearched bool) {
 	if !isTwin {
 		app.restoreWallet(a)
 		app.world.runFor(time.Second)
-		app.acknowledgeGap(a)
+	}
+	if isAcknowledged {
+		app.acknowledgeGap(earlier)
 	}
 	if hasSearched {
 		earlier.scan()
@@ -103,15 +105,16 @@ func repeatInEarlierState(app *application, isTwin, hasSearched bool) {
 
 func TestForgottenReceivePaysNoSecondChange(t *testing.T) {
 	for name, test := range map[string]struct {
-		isTwin, hasSearched bool
-		expectedCount       int
+		isTwin, isAcknowledged, hasSearched bool
+		expectedCount                       int
 	}{
-		"open gap":          {true, false, countForgottenReceive},
-		"unfinished search": {false, false, countForgottenReceive},
-		"finished search":   {false, true, countWithheldRepayment},
+		"open gap":                 {true, false, false, countForgottenReceive},
+		"unfinished search":        {false, true, false, countForgottenReceive},
+		"finished search":          {false, true, true, countWithheldRepayment},
+		"receive after the search": {true, true, false, countWithheldRepayment},
 	} {
 		result, counts := runApplication(1, nil, valueTable, func(app *application, _ *generator) {
-			repeatInEarlierState(app, test.isTwin, test.hasSearched)
+			repeatInEarlierState(app, test.isTwin, test.isAcknowledged, test.hasSearched)
 		})
 		if result.Err != nil || counts[countChange] == 0 || counts[test.expectedCount] == 0 {
 			t.Errorf("%s: error is %v with the counts %v, expected none, and change and %q", name, result.Err, counts,
