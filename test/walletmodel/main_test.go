@@ -31,6 +31,10 @@ func TestMain(m *testing.M) {
 		ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt)
 		os.Exit(int(cli.Execute(ctx, cli.NewRootCommand(servercmd.NewCommand(), walletcmd.NewCommand(), walletcmd.NewMintCommand()), os.Args[1:])))
 	}
+	// A shell's background job ignores SIGINT, and the commands would inherit that. A handler is not inherited.
+	if signal.Ignored(os.Interrupt) {
+		signal.Notify(make(chan os.Signal, 1), os.Interrupt)
+	}
 	m.Run()
 }
 

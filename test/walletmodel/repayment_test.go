@@ -79,9 +79,9 @@ func (s *repaymentSchedule) runOrder() {
 		if attempt < 4 {
 			f = s.drawFault()
 		}
-		// A timeout can interrupt only the first attempt, so each order shortens it until one has.
-		if attempt == 0 && s.interruptionCounts[faultTimeout] == 0 {
-			f = fault{faultTimeout, time.Microsecond + f.delay>>s.keyCount}
+		// A repeat is too fast for most faults. So a kind without effect so far gets the first attempt, ever earlier.
+		if index := slices.Index(s.interruptionCounts[faultTimeout:], 0); attempt == 0 && index >= 0 {
+			f = fault{faultTimeout + faultKind(index), time.Microsecond + f.delay>>(s.keyCount/2)}
 		}
 		result, err := s.makeAttempt(r, f)
 		if errors.Is(err, errNoAnswer) {
