@@ -37,16 +37,18 @@ type session struct {
 	role Role
 }
 
-// disconnectingReader calls onError when a read fails. The RPC server would first wait for a pending Arrive.
-type disconnectingReader struct {
+// sessionReader counts any bytes as a sign of life, since pings wait behind a large Result.
+// It aborts the session when a read fails. The RPC server would first wait for a pending Arrive.
+type sessionReader struct {
 	net.Conn
-	onError func()
+	session *session
 }
 
-func (r disconnectingReader) Read(buffer []byte) (int, error) {
+func (r sessionReader) Read(buffer []byte) (int, error) {
 	size, err := r.Conn.Read(buffer)
+	r.session.heardAt.Store(new(time.Now()))
 	if err != nil {
-		r.onError()
+		_ = r.session.Abort("disconnected", nil)
 	}
 	return size, err
 }
@@ -62,7 +64,7 @@ func (c *coordinator) serveSession(connection net.Conn) {
 	if err := server.RegisterName(serviceName, s); err != nil {
 		c.fail(err)
 	}
-	server.ServeConn(disconnectingReader{connection, func() { _ = s.Abort("disconnected", nil) }})
+	server.ServeConn(sessionReader{connection, s})
 }
 
 func (s *session) getHeardAt() time.Time { return *s.heardAt.Load() }
@@ -102,7 +104,6 @@ func (s *session) GetTime(_ int, now *time.Duration) error {
 
 // Ping shows that the role is alive, and returns the Status of the run. remainingCount is that of the role's Progress.
 func (s *session) Ping(remainingCount int64, status *Status) error {
-	s.heardAt.Store(new(time.Now()))
 	s.remainingCount.Store(remainingCount)
 	*status = *s.coordinator.status.Load()
 	if cause := context.Cause(s.ctx); !errors.Is(cause, errFinished) {

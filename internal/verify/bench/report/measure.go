@@ -57,6 +57,16 @@ func (t *timeline) addShard(shard *control.ShardResult) {
 	}
 }
 
+// countHealings sizes timeline.healings, which takes gigabytes after a wipe.
+func countHealings(results []*control.Result) (count int) {
+	for _, result := range results {
+		if result.Shard != nil {
+			count += len(result.Shard.Fractures.Healings)
+		}
+	}
+	return count
+}
+
 // appendHealings gives those of added that are unfinished the time never.
 func appendHealings(healings, added []fracture.Healing) []fracture.Healing {
 	for _, healing := range added {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/verify/bench/control"
+	"example.com/lodestone/internal/verify/bench/fracture"
 	"example.com/lodestone/internal/verify/bench/workload"
 	"example.com/lodestone/internal/verify/checker"
 )
@@ -169,6 +170,7 @@ func Build(plan *control.Plan, repetition control.Repetition) *Report {
 	r.Hardware = describeHardware(results)
 	r.ServerMachines, r.WalletMachines = measureMachineLoad(results, control.KindServer), measureMachineLoad(results, control.KindWallets)
 	merged := timeline{starts: map[int][]control.ProcessStart{}}
+	merged.healings = make([]fracture.Healing, 0, countHealings(results))
 	findings := checker.NewFindings()
 	r.RefutedInstalls = applyInstalls(results)
 	for _, result := range results {
