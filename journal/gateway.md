@@ -75,7 +75,7 @@ a median queueing of 4 ms plus five times the quiet one, or 15 ms here against a
 | 4 ms + 5q | 434 | 1.32 | 7, 61 | |
 
 **The first second decides the p99, and the pacer does not control it.** All 25 servers then compare their tables, the target loads its own, and the relays start at their initial rate.
-That second is a tenth of the window, and it misses the goal even with almost no repairs. The catch-up has no pacing. Not tried: pacing it, or starting the relays more slowly while it runs.
+That second is a tenth of the window, and it misses the goal even with almost no repairs. The catch-up has no pacing. [Pacing it](catch-up-pacing.md) later gained nothing. Not tried: starting the relays more slowly while it runs.
 
 The binding signal was nearly always the wallets' queueing, not that of the links. Simulated wallets share processes, so a batch of pushes queues there as it would not in phones.
 
