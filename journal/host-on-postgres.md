@@ -56,7 +56,8 @@ On a large host most payees are not cached, so a payment needs two queries: the 
 | 8 | 2,563, 2,644, 2,185 | 191, 175, 247 |
 | **32** | 3,010, 3,242, 2,810 | 160, 168, 179 |
 
-With 8, one run on a million accounts made 2,332 a second, and the file 3,753.
+That did not close the gap on a million accounts. One run each made 2,332 a second with 8 (p99 517 ms), 2,124 with 32 (313 ms), and 3,753 in a file (159 ms).
+Each payment there writes 17 KB of WAL, against 9 KB on 200,001 accounts. That is the likely cause, and it was not traced.
 
 ## Fencing
 
@@ -69,7 +70,7 @@ A commit is one statement, which checks the term. A paused client therefore hold
 | **A renewal count, which the standby watches on its own clock** | It compares no clocks. A restart after a crash waits for one lease too. |
 
 A lease that has expired is never resumed: the daemon closes the host and stands by. That is the same path as for a failed commit, whose outcome is unknown.
-A stall of 2.5 s thus costs a reopening, which takes 1.1 s for a million accounts.
+A stall of 2.5 s thus costs a reopening, which takes 1.1 to 1.7 s for a million accounts.
 
 **Wrong guess: that not cancelling a commit needs no code.** When a context ends, pgx sends a cancel request by itself, and PostgreSQL then makes the commit visible without its replica.
 The committing connections therefore refuse to dial a second time. An operator's `pg_cancel_backend` even makes the commit report success, with only a warning, which counts as a failure.
