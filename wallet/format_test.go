@@ -46,8 +46,9 @@ func TestPaymentMatchesGoldenVector(t *testing.T) {
 	if payment.FleetID() != (fleet.ID{1}) || len(offers) != 1 || offers[0].Version != offer.Version || !slices.Equal(offers[0].Tokens, offer.Tokens) {
 		t.Errorf("fleet %x with offers %v, expected fleet 01 with coin 258", payment.FleetID(), offers)
 	}
-	printed := fmt.Sprintf("%v %x %v %v", payment, *payment, SendResult{Payment: payment}, Repayment{Payment: payment})
-	if printed != "[payment] [payment] {0 [payment] false 0 0 { 0}} {0 0 [payment]}" {
+	printed := fmt.Sprintf("%v %x %+v %v", payment, *payment, SendResult{Payment: payment}, Repayment{Payment: payment})
+	const printedResult = "{ID:0 Payment:[payment] IsRepeat:false State:0 ChangeDue:0 Unit:{Name: Decimals:0}}"
+	if printed != "[payment] [payment] "+printedResult+" {0 0 [payment]}" {
 		t.Errorf("payment prints as %q", printed)
 	}
 }

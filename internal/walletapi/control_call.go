@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 )
 
 // DaemonRequest is a request on the control socket, which needs no token.
@@ -17,6 +18,15 @@ type DaemonRequest struct {
 	IdempotencyKey, RestoreID string
 	// Body is encoded as JSON, unless it is nil.
 	Body any
+}
+
+// CheckDaemonKey returns an error unless a daemon would get key, the IdempotencyKey of a request, unchanged.
+func CheckDaemonKey(key string) error {
+	if strings.TrimSpace(key) != key || strings.ContainsFunc(key, isUnprintable) {
+		return buildRequestError("the idempotency key is %.64q, expected printable ASCII characters "+
+			"without a space at either end", key)
+	}
+	return nil
 }
 
 // daemonError is an error response. It wraps the error of package wallet that has its code.

@@ -178,6 +178,30 @@ func TestInterruptedCreateLeavesAFleetFile(t *testing.T) {
 	})
 }
 
+func TestInterruptedCreateLeavesALinkedFleetFile(t *testing.T) {
+	backup, target := sampleBackup, filepath.Join(t.TempDir(), FleetFileName)
+	backup.FleetFile = readFile(t, "../../fleet/testdata/fleet.toml")
+	published := append([]byte("# Published by the operators.\n"), backup.FleetFile...)
+	requireSuccess(t, os.WriteFile(target, published, 0o600))
+	requireLink := func(config Config) {
+		link, err := os.Readlink(config.getPath(FleetFileName))
+		if link != target || !bytes.Equal(readFile(t, target), published) {
+			t.Fatalf("the link is %q with error %v, expected the unchanged file %s", link, err, target)
+		}
+	}
+	interruptEachStep(t, func() Config {
+		config := buildConfig(t)
+		requireSuccess(t, os.Symlink(target, config.getPath(FleetFileName)))
+		return config
+	}, func(config Config) error { return Create(t.Context(), config, &backup) }, func(config Config) {
+		requireLink(config)
+		if err := Create(t.Context(), config, &backup); !errors.Is(err, ErrExists) {
+			requireSuccess(t, err)
+		}
+		requireLink(config)
+	})
+}
+
 func TestLinkedVersion1LogIsNotConverted(t *testing.T) {
 	config := copyFixture(t, "testdata/version1", "correct horse")
 	path, target := config.getPath(walletformat.LogFileName), filepath.Join(t.TempDir(), walletformat.LogFileName)

@@ -33,7 +33,7 @@ func runAccountMint(command *cobra.Command, arguments []string) (err error) {
 	if err != nil {
 		return err
 	}
-	return useHostCaller(command, arguments[0], func(caller hostCaller, unit fleet.Unit, amount int) (err error) {
+	return useHostCaller(command, id, arguments[0], func(caller hostCaller, unit fleet.Unit, amount int) (err error) {
 		request.Amount = amount
 		if command.Flags().Changed(denominationFlag) {
 			request.Denomination, err = parseUnitAmount(command, unit, "--"+denominationFlag,

@@ -28,10 +28,11 @@ gives the outcome, and a daemon finishes the transfer by itself.` + amountHelp,
 			if err != nil {
 				return err
 			}
-			return useHostCaller(command, arguments[0], func(caller hostCaller, unit fleet.Unit, amount int) error {
+			transfer := func(caller hostCaller, unit fleet.Unit, amount int) error {
 				request.Amount = amount
 				return runAccountTransfer(command, caller, unit, request)
-			})
+			}
+			return useHostCaller(command, request.From, arguments[0], transfer)
 		}),
 	}
 	command.Flags().StringVar(&request.From, "from", "", "`ID` of the account that pays (required)")

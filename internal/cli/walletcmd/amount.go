@@ -22,11 +22,15 @@ var unitAmountPattern = regexp.MustCompile(`^\s*\d+(\.\d|\s*[A-Za-z]+\s*$)`)
 
 // parseAmount returns the amount in text, the argument or flag name, in the unit of the fleet of w.
 func parseAmount(command *cobra.Command, w *wallet.Wallet, name, text string) (int, error) {
-	unit := w.Fleet().GetUnit()
-	if unit == (fleet.Unit{}) && unitAmountPattern.MatchString(text) {
-		unit = w.UpdateFleet(command.Context()).GetUnit() // A succession may have given the fleet a unit.
+	learnUnit(command, w, text)
+	return parseUnitAmount(command, w.Fleet().GetUnit(), name, text)
+}
+
+// learnUnit asks the servers for a succession with a unit, if the amount in text needs one that w lacks.
+func learnUnit(command *cobra.Command, w *wallet.Wallet, text string) {
+	if w.Fleet().GetUnit() == (fleet.Unit{}) && unitAmountPattern.MatchString(text) {
+		w.UpdateFleet(command.Context())
 	}
-	return parseUnitAmount(command, unit, name, text)
 }
 
 // parseUnitAmount is parseAmount in unit.

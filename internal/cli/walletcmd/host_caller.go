@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,9 +25,18 @@ type hostCaller interface {
 }
 
 // useHostCaller calls use with the daemon of --dir, or else with the opened host, and with the amount in amountText.
-func useHostCaller(command *cobra.Command, amountText string, use func(hostCaller, fleet.Unit, int) error) error {
+// accountID is the account that the request changes.
+func useHostCaller(command *cobra.Command, accountID, amountText string, use func(hostCaller, fleet.Unit, int) error,
+) error {
 	if !isHost(command) {
 		return buildUsageError("--%s holds no host, expected a directory from 'wallet init --hosted'", directoryFlag)
+	}
+	if strings.Trim(accountID, "./") == "" {
+		return buildUsageError("the account is %.64q, expected its ID", accountID)
+	}
+	// A repeat must have the same key whether or not a daemon runs by then.
+	if err := walletapi.CheckDaemonKey(getString(command, idempotencyKeyFlag)); err != nil {
+		return err
 	}
 	run := func(caller hostCaller) error {
 		unit, err := caller.getUnit(command.Context())
@@ -42,7 +52,12 @@ func useHostCaller(command *cobra.Command, amountText string, use func(hostCalle
 	if daemon, isRunning := findDaemon(command); isRunning {
 		return run(daemonCaller{daemon})
 	}
-	return useOpened(command, wallet.OpenHost, func(host *wallet.Host, _ string) error { return run(openedHost{host}) })
+	return useOpened(command, wallet.OpenHost, func(host *wallet.Host, _ string) error {
+		if account, err := host.Wallet(accountID); err == nil { // The request reports a missing or closed account.
+			learnUnit(command, account, amountText)
+		}
+		return run(openedHost{host})
+	})
 }
 
 type openedHost struct{ host *wallet.Host }
