@@ -3,7 +3,7 @@
 ## Problem
 
 The catch-up had its own window of ranges, a floor for lossy links, an estimate of differing coins, and a backoff that grew eightfold for blocked peers.
-A range always had 16 blocks, 1.8 MB on an empty disk, so [epochs shorter than its transfer](peer-reboots-stop-catch-up.md) stopped the catch-up.
+A range always had 16 blocks, 1.8 MB on an empty disk, so [epochs shorter than its transfer](bugs/peer-reboots-stop-catch-up.md) stopped the catch-up.
 The first window was 32 ranges whatever the round trip, and any range over 500 ms shrank it. Across continents most ranges took that long.
 
 ## Design

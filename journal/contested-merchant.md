@@ -5,7 +5,7 @@ In the run that revealed it, its 60,000 coins took 61 s to heal, against a targe
 
 ## Cause
 
-The [proof window](proofs-on-slow-link.md) starts at 16 coins. A part of 256 with one uncovered coin did not fit it, and then marked its
+The [proof window](bugs/proofs-on-slow-link.md) starts at 16 coins. A part of 256 with one uncovered coin did not fit it, and then marked its
 whole run as needing proofs. The run's other coins needed none, and the window grows only when proofs are answered, so it stayed at 16.
 The forecast had the same defect: one coin among the next 256 sent all before it through the window.
 

@@ -24,7 +24,7 @@ The histories have 9 servers.
 |---|---|---|
 | 1 | **A kept vote gives up adoption, so a saved coin waits.** A fenced server adopts a record with one holder and 7 supporters of 25. An unfenced one needs a certificate or 7 holders. | A is saved with 7 votes, and S5 and S8 install it. S4, S5 and S8 stop, and S0 reboots. S5 and S8 return, and S2 and S3 stop. Today A can rotate the coin. With the rule it waits for a voter. |
 | 2 | **A fenced vote takes a clean peer from the others.** Any rule that accepts such a ballot has this cost. | A has one vote, all reboot, and two stay away. One more of A's ballots arrives, and A never returns. One of the two returns. Today B wins. With the rule the coin waits for the last server. |
-| 3 | A false rollback alert, which did not depend on the rule. | [Fixed](false-rollback-alert.md). The rule's own fix covered only an absent holder. |
+| 3 | A false rollback alert, which did not depend on the rule. | [Fixed](bugs/false-rollback-alert.md). The rule's own fix covered only an absent holder. |
 | 4 | `castFencedVotes` bypasses `MintVotes`, which the alert for a leaked mint key reads, and `certifier.noteVote`. | Two fenced servers completed a mint, and counted 0. |
 | 5 | The wait remains beside a peer that sends heartbeats and no replies. | A running payee had no further vote after 120 s. By reading, `advanceQuery` releases the waiters before `finishQuery`. |
 | 6 | A quorum of 13 unfenced reporters has no margin for a lying server. | A has 5 votes and an absent holder, and B has 4. One voter of A hides its vote, and another rolls back and then accepts B: two records. This is the stated limit of a vote of 13 to 12, which a lying voter for B reaches today. |

@@ -4,7 +4,7 @@
 
 Until 4fc1787 a wallet could return to an earlier release, because new rows were written so that 23ae138 still read most of them.
 Testers, which are models, found seven bugs in that path, and two could not be fixed: after a return, a token that the earlier release
-issued looks like one from an older copy ([details](second-upgrade-revokes-current-tokens.md)). The readers of old rows also ran on every
+issued looks like one from an older copy ([details](bugs/second-upgrade-revokes-current-tokens.md)). The readers of old rows also ran on every
 read, so each change of the report rules had to keep three generations of inference working.
 
 ## Options

@@ -8,7 +8,7 @@ A model collected these from the project's records.
 | The wallet's sync test omits mint and directory syncs. | `TestWalletSyncsBeforeItSendsOrReports` now traces `mint` and `send --out`, and requires each new name to be synced before the next commit or output. It fails without the directory sync of `vfs.WriteFile`, and without that of a payment file. It does not check a mint's first ballot, which follows a query. |
 | It omits compaction. | A ledger's compaction is part of an ordinary commit, with no sync of its own. |
 | Six expected failures accepted any error of their last command. | Their FAIL lines now have the exit code, which the list of expected failures names. CI also runs its expected failures without their triggers. |
-| `.ci/run` fails on two cores. | The failing test had found [a real hang](large-payment-on-slow-servers.md). The whole of `.ci/run` was not repeated on two cores. |
+| `.ci/run` fails on two cores. | The failing test had found [a real hang](bugs/large-payment-on-slow-servers.md). The whole of `.ci/run` was not repeated on two cores. |
 | Parallel fleets collide on ports. | c01bb74 and c724805 had fixed that: a block stays reserved, outside the ephemeral range. The tests that use `fleet up` keep some server running, which other callers' probes notice. A fleet that is wholly down and has no creating process can lose its block to a new fleet. |
 | `TestHonestWalletsProgressBesideAMisbehavingOne` has little margin on one core. | It passes on one core, and that run was stopped too early. Four misbehaviors took 13 to 31 s. With 5,000 polls a second, two runs took 341 and 326 s: the servers use 96% of the core, and the two steps with over 100 sequential probes take two minutes each. No timeout expired, and the test is unchanged. |
 

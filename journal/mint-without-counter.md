@@ -4,7 +4,7 @@
 
 A file beside the mint key held the next ID, so that the key never signed two owners for one ID. Testers, which are models, broke it in nine ways:
 copies, links, a deleted lock, root's ownership, an unsynced copy and a flipped bit. Two could not be fixed, because an old counter with dropped votes
-[looks like](mint-retry-accepts-stale-counter.md) one lying server. Its lock also failed concurrent mints of one process after 2 s.
+[looks like](bugs/mint-retry-accepts-stale-counter.md) one lying server. Its lock also failed concurrent mints of one process after 2 s.
 
 The counter was never what kept an ID from having two owners: the vote on generation 0 does that. It only spared a loser the work of choosing again.
 

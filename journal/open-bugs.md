@@ -9,10 +9,10 @@ In each row the deciding party sees the same state after both histories, and the
 
 | Case | One history | The other | Considered |
 |---|---|---|---|
-| `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | [The coin reverts](last-holder-reverts-coin.md) with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
+| `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | [The coin reverts](bugs/last-holder-reverts-coin.md) with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
 | `traceless-rollback-pays-twice` | An offline `send` with this key followed the snapshot. | None did, and the key is new. | [A fix would cost storage for each coin](operation-state-machine.md#what-no-design-fixes). |
 | `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
-| `upgrade-revokes-tokens-reissued-by-23ae138` | An earlier release issued the token after a return from 4fc1787. | It issued and replaced the token before the first upgrade, and an older file is back. | [Logging the replaced digests](second-upgrade-revokes-current-tokens.md) revives that token. No return from a later release is possible, so no new directory gets into this state. |
+| `upgrade-revokes-tokens-reissued-by-23ae138` | An earlier release issued the token after a return from 4fc1787. | It issued and replaced the token before the first upgrade, and an older file is back. | [Logging the replaced digests](bugs/second-upgrade-revokes-current-tokens.md) revives that token. No return from a later release is possible, so no new directory gets into this state. |
 
 ## Waits whose fix changes the recovery rules
 
@@ -28,9 +28,9 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | Case | Cause |
 |---|---|
 | `overload-after-reboots-drains-slowly` | Each payment with a forgotten vote needs queries, a new round and repairs, and [those do not yield enough](overload-ends-by-itself.md#what-remains). Generated overloads 1, 3, 6, 7 and 12 missed their limit. It runs only by name. |
-| `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
+| `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](bugs/catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
 
-[Disks of a memory clone](k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
+[Disks of a memory clone](bugs/k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
 
 ## Delays and leads without a test
 
@@ -40,5 +40,5 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 - With 75 servers and two large mints on four cores, a start after a total power loss took 14 to 50 s, and once over 60. On cores without those mints, about 130 starts took 2 to 22 s.
 - By reading: an expired snapshot that belongs to root makes every later snapshot fail, with its path in the error, until it is removed; two server pauses within 15 s could make `fleet status` say that a server lacks transfers; undecidable coins in hundreds of hosted wallets still delay the others.
 - By reading: a check drops a server after one missed batch, so a long one during rolling restarts could end with `no_quorum`; many stuck votes could delay the queries for missed transfers. Seen once: for a coin that one corrupt server kept fenced, `fleet status` advised to start all servers, not to replace that one.
-- Seen once: in an outage, [the probes of 500 concurrent calls](short-repeat-counts-no-answers.md#the-probes-of-many-calls-added-up) of 2.5 s made their errors blame a slow network.
-- The limits of single fixes are in their files: [slow servers](slow-quorum-member-starves-payment.md) and [a wallet's own undecidable coins](undecidable-payment-delays-other-tenant.md).
+- Seen once: in an outage, [the probes of 500 concurrent calls](bugs/short-repeat-counts-no-answers.md#the-probes-of-many-calls-added-up) of 2.5 s made their errors blame a slow network.
+- The limits of single fixes are in their files: [slow servers](bugs/slow-quorum-member-starves-payment.md) and [a wallet's own undecidable coins](bugs/undecidable-payment-delays-other-tenant.md).

@@ -70,7 +70,7 @@ every copy reports `saved` under that key, and the caller, whose own state was n
 
 ## Unknown keys after a gap
 
-[older-wallet-directory-pays-twice.md](older-wallet-directory-pays-twice.md) showed that the wallet cannot tell a forgotten key from a new one, and concluded that refusing would stop it for good. That missed the caller, who knows when it made the key.
+[older-wallet-directory-pays-twice.md](bugs/older-wallet-directory-pays-twice.md) showed that the wallet cannot tell a forgotten key from a new one, and concluded that refusing would stop it for good. That missed the caller, who knows when it made the key.
 The restore ID carries that knowledge. A generated key contains the ID, so an app needs no second stored value; a flag "this key is new" would be true of the stored request's repeat as well.
 The refusal does not name the current ID, since a client that copied it from the error would pay twice.
 

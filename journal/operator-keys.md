@@ -4,7 +4,7 @@
 
 A server's identity key signed successions. A rehearsal runs on copies of the servers, so it had all 25 keys, and its successions were valid in production.
 `cloned-data-enacts-succession` showed it on real processes: one data directory of a rehearsal retired production's server 24.
-[Two earlier fixes](foreign-data-enacts-succession.md) bound the stored succession to the directory's inode and then to its path. A block-level clone keeps both.
+[Two earlier fixes](bugs/foreign-data-enacts-succession.md) bound the stored succession to the directory's inode and then to its path. A block-level clone keeps both.
 
 ## Options
 

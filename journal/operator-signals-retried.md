@@ -4,7 +4,7 @@ Earlier work had recorded these as possibly misleading. An engineer, a model, ra
 
 | Signal | Result |
 |---|---|
-| A hung disk shows only at its next write. | [Fixed earlier](hung-disk-signals.md); `k24-idle-hung-disk-looks-healthy` passes. |
+| A hung disk shows only at its next write. | [Fixed earlier](bugs/hung-disk-signals.md); `k24-idle-hung-disk-looks-healthy` passes. |
 | `fleet assemble` does not sync its directory. | Fixed earlier; `k24-assemble-omits-directory-sync` passes. |
 | Load hides a returned server's small deficit. | Real, and fixed below. |
 | `fleet down` trusts the process ID of an earlier release's server. | Real, and fixed below. |
@@ -21,7 +21,7 @@ With its status replies delayed by 300 ms, 6 of 8 exited 0 with no fractured coi
 
 **Cost.** In those 15 s, `fleet status` takes a second longer, and under steady load waits until they end; the totals are marked as lower bounds meanwhile.
 
-**Limit.** After the 15 s, a deficit below [one or two seconds of traffic](behind-server-reported-complete.md) stays hidden. A small one is normally learnt within 3 s.
+**Limit.** After the 15 s, a deficit below [one or two seconds of traffic](bugs/behind-server-reported-complete.md) stays hidden. A small one is normally learnt within 3 s.
 
 **Test.** `TestNewTransfersDoNotHideTheDeficitOfAReturnedServer`.
 

@@ -82,7 +82,7 @@ reported a vote and 8 the record, which is neither 19 votes nor 13 records. The 
 | A check instead of the ballots, for voters | 3.50 MB in the one run that split: the 8 servers with the record still got ballots, which they cannot use. |
 | **A check for those too** | `TestSecondPassOfALargePaymentRepeatsNoStoredBallot` scripts the split. A check costs a few bytes for each coin. |
 
-With two transfers the link can still fall idle for 3 s, if the last connections of both stall. [The timeout now outlasts that](slow-link-stall-ends-payment.md).
+With two transfers the link can still fall idle for 3 s, if the last connections of both stall. [The timeout now outlasts that](bugs/slow-link-stall-ends-payment.md).
 
 ### A ticket of a restarted issuer
 

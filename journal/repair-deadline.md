@@ -9,7 +9,7 @@ All were shown in virtual time, not on real processes.
 | `Repair` without a timeout never ended if a target confirmed each fix and kept no AN. | Every fix reset the count of idle rounds. | Only a coin's first fix on a server is progress. | `TestRepairEndsDespiteATargetThatKeepsNoNumber` |
 | A target whose grant never came got no attempt in 10 minutes, while another target's runs kept failing. | Any grant reset the count of polls after which the wallet asks without one. | A target waits at most 150 s and one poll. | `TestGrantsForAFailingTargetDoNotStarveAnother` |
 | Behind stalling relays, `Repair` ended after 6 min 24 s, and checked its coins on all servers 85 times. | A round that only waited took 3 s. | Such rounds double, up to 24 s. | `TestRepairBacksOffItsChecksBehindStallingRelays` |
-| Seed 20062 of the generated workloads settled in 21.6 s, once the [catch-up's timing](catch-up-on-slow-link.md) had changed. | A primary that was cut off from its wallet used up the amplification limit on lost pushes. The wallet heard of two recoveries only at its next poll. | A wallet polls when its primary times out as a relay. | `TestWalletPollsWhenItsPrimaryTimesOutAsARelay`, `TestKnownCausesOfLateRepairs` |
+| Seed 20062 of the generated workloads settled in 21.6 s, once the [catch-up's timing](bugs/catch-up-on-slow-link.md) had changed. | A primary that was cut off from its wallet used up the amplification limit on lost pushes. The wallet heard of two recoveries only at its next poll. | A wallet polls when its primary times out as a relay. | `TestWalletPollsWhenItsPrimaryTimesOutAsARelay`, `TestKnownCausesOfLateRepairs` |
 
 **Cost.** After a long wait, `Repair` notices a lost fleet up to 24 s late. A wallet with a real queue of over 150 s for one of several targets now joins a relay's queue, as it did with one target.
 
@@ -18,5 +18,5 @@ The last row gives a tail of that length, but nothing shows that it was their ca
 
 ## Load that amplifies itself
 
-In an outage, idle wallets and [those with a fractured coin](fractured-wallets-retry-without-backoff.md) now back off, and both scripts pass.
+In an outage, idle wallets and [those with a fractured coin](bugs/fractured-wallets-retry-without-backoff.md) now back off, and both scripts pass.
 The [step to 2.5 times the capacity](payment-overload.md) and `empty-disk` were not run again, since three cores cannot carry those workloads. They remain open as load.

@@ -24,7 +24,7 @@ The commands pass a `Delivery` and hold no keys. A key that takes over an operat
 
 | Question | Choice | Why not otherwise |
 |---|---|---|
-| Does `resume` report a finished receive? | No, only what it or a killed `resume` has taken up, [what was printed as pending](upgrade-hides-pending-receive.md), and mints. | The rerun of `receive` names the payment, and its exit code is what users are told to trust. A mint has only its count, so an unreported one would pass for a later mint. |
+| Does `resume` report a finished receive? | No, only what it or a killed `resume` has taken up, [what was printed as pending](bugs/upgrade-hides-pending-receive.md), and mints. | The rerun of `receive` names the payment, and its exit code is what users are told to trust. A mint has only its count, so an unreported one would pass for a later mint. |
 | Does a read of the history report? | Yes for a Go call, as documented before. Never for a command. | A program that polls `Operation` after `pending` would otherwise be told of a replayed payment as new money. |
 | What does a repeated `cancel --all` or `rotate` cover? | Its unreported operations and a new one for the other coins. | Repeating only the old one would exit 0 and leave later payments claimable. |
 | What does a restored backup report? | Only coins that were pending, under new memos. | The original may have reported the rest. |

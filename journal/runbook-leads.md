@@ -12,7 +12,7 @@ It now renames a complete file, like the other two procedures. `TestInterruptedI
 
 A running server ignores an outdated `fleet.toml`. The move edited that file, and the next start discarded the edit and bound the old address.
 A stop now replaces the outdated file, as a start does. Replacing it while the server runs was rejected: a half-copied file can parse as an outdated one.
-`testMoveWithOutdatedFleetFile` in `TestRunbook` shows it. The move after a kill was [fixed later](move-after-kill-loses-edit.md).
+`testMoveWithOutdatedFleetFile` in `TestRunbook` shows it. The move after a kill was [fixed later](bugs/move-after-kill-loses-edit.md).
 `outdated-fleet-file-revives-mint-key` now kills its servers, so that they still start on the outdated file.
 
 ## A move dropped the second copy of `signed-N.toml`

@@ -119,17 +119,17 @@ The checker was left as strict as it is, so the seed still fails. Not counting a
 
 ## Searches with failovers and cloned disks
 
-These faults changed every generated schedule, so earlier seed numbers name other runs now. [The corrupt round](k1-corrupt-round-gives-two-records.md) of seed 5037985 is fixed, and has a trace.
+These faults changed every generated schedule, so earlier seed numbers name other runs now. [The corrupt round](bugs/k1-corrupt-round-gives-two-records.md) of seed 5037985 is fixed, and has a trace.
 
 | Commit | Seeds | Result |
 |---|---|---|
-| Before de388f5 | 7,000,000 to 7,024,999 | Nine [false alarms](k5-earlier-witness-double-spend.md#tests) on heartbeats |
+| Before de388f5 | 7,000,000 to 7,024,999 | Nine [false alarms](bugs/k5-earlier-witness-double-spend.md#tests) on heartbeats |
 | Before 2accdef | 7,100,000 to 7,119,999 | No failure |
 | b7a75df | 7,300,000 to 7,329,999 | No failure |
 
 ## Search with failovers and cloned disks
 
-Seeds 8,000,000 to 8,299,999 ran at 177532c. Two failed the horizon check, and [are fixed](incarnation-number-hides-lost-an.md).
+Seeds 8,000,000 to 8,299,999 ran at 177532c. Two failed the horizon check, and [are fixed](bugs/incarnation-number-hides-lost-an.md).
 With the [narrowed checks](loosened-checks.md), seeds 14,000,000 to 14,299,999 ran at d662258, and 16,000,000 to 16,299,999 at 89ba039. None failed.
 
 ## A false alarm at the restart of a catch-up
@@ -157,7 +157,7 @@ The two removed safeguards that "has not moved" had noticed are still noticed. T
 ## A million seeds, and a restore that misses a coin
 
 Seeds 20,000,000 to 20,999,999 ran at 83a9947. Two failed: 20125510, above, and 20542126, "the scan of B succeeded without its saved coin {0 2}", which fails at 221f25c too.
-The second was [a bug, since fixed](restore-misses-coin-behind-unsaved-record.md): the coin's holders that answered had a later, unsaved record, which one rollback can undo.
+The second was [a bug, since fixed](bugs/restore-misses-coin-behind-unsaved-record.md): the coin's holders that answered had a later, unsaved record, which one rollback can undo.
 
 [The checks of voting with locks](simulator-lying-server.md) have their own file.
 

@@ -67,7 +67,7 @@ Wrong guesses: for 13, keeping the backup active failed when it was cut off too.
 These follow from reading, and have no test.
 
 - The priorities are heuristics. A wallet with many key coins that asks for few targets, or floods the queue of requests without a grant, still delays others. Fair queueing by key coin would bound the second.
-- A flood [can fill the bound](keyless-repairs-hold-all-slots.md) of requests without a key coin, and so delay wallets that have none.
+- A flood [can fill the bound](bugs/keyless-repairs-hold-all-slots.md) of requests without a key coin, and so delay wallets that have none.
 - A wallet notices a dead relay only after the announced wait, up to 20 s, if that sent the grant and the wallet's other server is lost too.
 - A faulty primary can hide a recovery until the backup answers, or report that the target does not serve.
 - Wallets state the delays that the pacer averages, so one that sends many fixes can slow its relay.

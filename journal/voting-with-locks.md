@@ -12,7 +12,7 @@ Four other bugs had the same root, which is that a round could only end by being
 | `k1-corrupt-round-gives-two-records`, and a round raised by 1 | Raising a round dropped its vote, so a corrupt round hid a vote on which a certificate rested. |
 | `k15-absent-server-freezes-coins` | A fenced voter needed all 24 peers before it could vote again. |
 | `k16-split-vote-with-one-possible-winner` | A round that one absent server could complete never died. |
-| [A restore misses a coin](restore-misses-coin-behind-unsaved-record.md) | One rollback could undo a record that a single server had installed. |
+| [A restore misses a coin](bugs/restore-misses-coin-behind-unsaved-record.md) | One rollback could undo a record that a single server had installed. |
 
 ## Options
 
@@ -91,7 +91,7 @@ the redacting `Format` of an unexported field, so `%+v` of a `State` showed the 
 
 The host withheld more CPU time in most runs of 4fc1787, so the first three rows show no gain, only no loss. The storm's p99 in `storm-tenth` seemed higher, but [a later series](../docs/performance.md#voting-with-locks) showed no difference.
 
-With exactly 14 servers the p99 doubles. A lock adds one round trip of 50 ms. The rest is [loss](lost-ballot-on-14-servers.md): a payment now needs the ballots and replies of all 14, where it could miss one before.
+With exactly 14 servers the p99 doubles. A lock adds one round trip of 50 ms. The rest is [loss](bugs/lost-ballot-on-14-servers.md): a payment now needs the ballots and replies of all 14, where it could miss one before.
 
 ## What the cases found
 

@@ -27,7 +27,7 @@ The servers are the only witness. The test is in the one function through which 
 That evidence is an entry that the wallet already required a quorum for. The simulator checks that no run without a backup, a copy or leaked tokens has a gap.
 A host's wallets share one database, so one wallet's gap is the host's. Otherwise a wallet that had only received would hide its coins for good.
 
-A return that no spend reveals stays unnoticed: [the disk and the servers are the same in both histories](older-wallet-directory-pays-twice.md).
+A return that no spend reveals stays unnoticed: [the disk and the servers are the same in both histories](bugs/older-wallet-directory-pays-twice.md).
 So does a second return to a state whose coins were still restored, if they were rotated and spent since: that looks like a late claim, and a new gap for each late claim would refuse keys without end.
 
 ## Coins that may have been sent

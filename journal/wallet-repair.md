@@ -123,4 +123,4 @@ that answers wallets but not its peers. It uses the primary's answer, on which t
 The audit found two more mistakes (f2431a0): one target's failing runs ended the wait for another, and the primary's answer still counted after later polls were lost.
 
 On two cores, `TestRunRepairsALargeWalletAfterAWipe` failed when its 25 servers were built with the race detector, as in the last test step of `.ci/run`.
-It failed 12 of 12 runs at f2431a0 and 11 of 12 at a5416eb, mostly by a timeout of the mint. [The cause](large-payment-on-slow-servers.md) was the wallet's retransmissions.
+It failed 12 of 12 runs at f2431a0 and 11 of 12 at a5416eb, mostly by a timeout of the mint. [The cause](bugs/large-payment-on-slow-servers.md) was the wallet's retransmissions.

@@ -45,7 +45,7 @@ func hasAnchor(page, anchor string) bool {
 }
 
 func TestEveryRelativeLinkHasItsFileAndHeading(t *testing.T) {
-	pages, linkCount := readPages(t, "*.md", "docs/*.md", "journal/*.md"), 0
+	pages, linkCount := readPages(t, "*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md"), 0
 	for name, page := range pages {
 		for _, link := range linkPattern.FindAllStringSubmatch(page, -1) {
 			linkCount++

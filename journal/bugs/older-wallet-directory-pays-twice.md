@@ -1,6 +1,6 @@
 # older-wallet-directory-pays-twice
 
-An independent tester, a model, replaced a wallet's directory with an earlier copy, ran `check`, and repeated a keyed `send`. It paid again. The wallet now [notices the gap](wallet-gaps.md) and refuses the key. The argument below still holds for a return that leaves no trace.
+An independent tester, a model, replaced a wallet's directory with an earlier copy, ran `check`, and repeated a keyed `send`. It paid again. The wallet now [notices the gap](../wallet-gaps.md) and refuses the key. The argument below still holds for a return that leaves no trace.
 
 **Why.** After the copy is made, the wallet receives a coin and sends it under key K, or else under key L. A send works offline, and neither the payment nor the payee's transfer contains the key.
 The copy and the servers are therefore the same in both histories. A send under K must be refused in the first, and made in the second.

@@ -9,7 +9,7 @@ After a later power loss all 25 servers adopted the rehearsal's records.
 
 ## Cause
 
-A disk is [foreign](vouching.md#foreign-disks) only by the IDs that it holds. The copied witnesses passed, so the rehearsal never recovered and took none.
+A disk is [foreign](../vouching.md#foreign-disks) only by the IDs that it holds. The copied witnesses passed, so the rehearsal never recovered and took none.
 Once every server was fenced, the two disks looked like the last holders of a saved record.
 
 ## Fix
@@ -40,7 +40,7 @@ images of it, they are the last holders of saved records. Every disk, witness an
 | Only if the disk is ahead of the machine's witness | Sound, but a busy production is always ahead of a rehearsal. |
 | Servers keep a history of random markers, and check those that a disk has seen | Shows a fork, but not which side is production. It needs a new message and format. |
 
-New messages and formats do not change this, since a memory image copies them too. Nor do [operator keys](operator-keys.md), which sign nothing between two payments.
+New messages and formats do not change this, since a memory image copies them too. Nor do [operator keys](../operator-keys.md), which sign nothing between two payments.
 What is left is to wait instead of choosing:
 
 - **With 7 or more cloned disks, waiting breaks a promise.** If production was idle, they look like the 7 holders that a record keeps within the rollback bound, and that record must be adopted.

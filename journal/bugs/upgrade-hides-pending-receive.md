@@ -1,6 +1,6 @@
 # upgrade-hides-pending-receive, revert-calls-finished-receive-corrupt
 
-An independent tester, a model, found two ways in which a `receive` that a daemon had finished stayed [unreported](reported-outcomes.md).
+An independent tester, a model, found two ways in which a `receive` that a daemon had finished stayed [unreported](../reported-outcomes.md).
 
 **It began under 3ef1663.** The repeat exited with 11, and no call said `saved`. That release stored no request digest without a key, so the repeat did not find the operation.
 Opening a wallet now computes the digest from the intents' spend tokens. If some coins were already decided, their tokens are gone, and `resume` reports the operation instead.

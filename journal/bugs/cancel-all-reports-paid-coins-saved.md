@@ -1,6 +1,6 @@
 # cancel-all-reports-paid-coins-saved, killed-resume-rerun-reports-nothing
 
-An independent tester, a model, found both while trying to break [the stored report state](reported-outcomes.md).
+An independent tester, a model, found both while trying to break [the stored report state](../reported-outcomes.md).
 
 **A late report of a cancel listed paid coins.** The fix itself caused this. A daemon finished a pending `cancel --all`, the same coins were sent again and claimed, and the next `cancel --all`
 reported the old operation: exit 0, with the payee's coins as `saved`. The plan had excluded such coins, and the result had not. A late report, by the repeat or by `resume`, now omits a coin that was

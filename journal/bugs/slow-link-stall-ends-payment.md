@@ -1,6 +1,6 @@
 # A stall of a slow link ended a large payment's wait
 
-[A test of the slow link](real-process-tests.md#a-second-pass-on-a-slow-link) rarely left a payment pending. It repeats with 1,000 coins at 1 Mbit/s, if the router forwards nothing from second 7 to second 12:
+[A test of the slow link](../real-process-tests.md#a-second-pass-on-a-slow-link) rarely left a payment pending. It repeats with 1,000 coins at 1 Mbit/s, if the router forwards nothing from second 7 to second 12:
 `Receive` returned after 11 s with all coins pending.
 
 **Cause.** The default timeout was extended only if a slow transfer had advanced in the 3 s before it ended. TCP's backoff, or the replacement of a connection, takes longer.

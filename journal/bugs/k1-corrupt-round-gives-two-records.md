@@ -1,6 +1,6 @@
 # One corrupt round gave two records
 
-[Voting with locks](voting-with-locks.md) has since replaced the rules below, and ends the round raised by 1 too.
+[Voting with locks](../voting-with-locks.md) has since replaced the rules below, and ends the round raised by 1 too.
 
 Case: `k1-corrupt-round-gives-two-records`. The simulator found it as seed 5037985, and an independent tester, a model, repeated it on real processes at 23ae138.
 
@@ -50,5 +50,5 @@ The reference of `TestIsRoundDeadMatchesReference` has the new rule, and `TestBo
 
 ## Fixed
 
-[Voting with locks](voting-with-locks.md) removed these rules, the expected failure and both traces above.
+[Voting with locks](../voting-with-locks.md) removed these rules, the expected failure and both traces above.
 The traces `raised_round_hides_deciding_vote` and `raised_round_hides_vote_of_absent_holder` run the same histories, and pass without an exemption.

@@ -1,7 +1,7 @@
 # Waits for an absent server were silent
 
 Cases: `power-loss-waits-within-bound`, `k3-recognized-disks-halt-fleet`, `k15-absent-server-freezes-coins`, `k16-split-vote-with-one-possible-winner`.
-Independent testers, models, found them at 23ae138. Ending them [changes the voting or discard rules](waits-for-absent-servers.md). None loses a coin.
+Independent testers, models, found them at 23ae138. Ending them [changes the voting or discard rules](../waits-for-absent-servers.md). None loses a coin.
 
 Only the second logged anything. Now a server logs a warning after 10 s, and then once a minute, with the servers that it waits for and the remedy:
 

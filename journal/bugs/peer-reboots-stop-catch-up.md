@@ -25,5 +25,5 @@ The tester measured 71 s without reboots, and 111 s and 193 s for the first and 
 
 ## Epochs shorter than a range
 
-`short-epochs-stop-catch-up` stayed open, because a range had a fixed size of up to 1.8 MB. [Smaller ranges](catch-up-window.md) have since replaced the floor, and fixed it.
+`short-epochs-stop-catch-up` stayed open, because a range had a fixed size of up to 1.8 MB. [Smaller ranges](../catch-up-window.md) have since replaced the floor, and fixed it.
 Counting a reply of an earlier epoch would be unsafe.

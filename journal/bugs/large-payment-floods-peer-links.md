@@ -19,6 +19,6 @@ With the threshold of 1 s, 2 of 2 runs passed, with queues as long. By reading, 
 One attempt failed: each reply to a background query that was overdue and lacked a quorum renewed the suspension, which otherwise ends while no such query starts.
 It failed 2 of 6 runs, against 2 of 4 without it, on shared cores. Server 0 still queued about 15 MB, and the large payment saved under 1,600 coins, so it was not kept.
 
-[Link classes](link-classes.md) then let small payments overtake those replies.
+[Link classes](../link-classes.md) then let small payments overtake those replies.
 
 **Tests.** `TestLargeCallsCauseNoQueryWhilePeerLinksAreCongested` and `TestCoordinatorRepeatsOnlyBatchesThatAQuorumAnswered` fail without the fix.

@@ -9,4 +9,4 @@ A model that ran the wallet's tests on overloaded cores saw a nil dereference tw
 **Test.** `TestCreationIsNotQueuedBeforeItsWalletIsBuilt` stops `newWallet` with a panic and requires that nothing was stored. With the old order it crashes in the same callback. Load did not show the fault: 1,280 concurrent creations under the race detector passed without the fix, so that test was not kept. With a temporary 30 ms delay in `newWallet`, the host tests crashed without the fix and passed with it.
 The first guesses, the repeated ballots and the transport, were wrong.
 
-**Since.** A [host that loads on demand](host-accounts.md) builds a wallet only after its creation is durable, so that order is gone. `TestConcurrentCreationAndLookupsGetOneWallet` replaces the test.
+**Since.** A [host that loads on demand](../host-accounts.md) builds a wallet only after its creation is durable, so that order is gone. `TestConcurrentCreationAndLookupsGetOneWallet` replaces the test.

@@ -1,6 +1,6 @@
 # A retired key could keep its successor from recovering
 
-The [limits of the incarnation bound](incarnation-bound.md#limits) recorded that retired keys still sign incarnations. A model read the code for its effects, and reproduced one in a test.
+The [limits of the incarnation bound](../incarnation-bound.md#limits) recorded that retired keys still sign incarnations. A model read the code for its effects, and reproduced one in a test.
 
 ## Cause and fix
 

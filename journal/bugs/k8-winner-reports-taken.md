@@ -11,7 +11,7 @@ The wording is the same for every generation, since the stored operation, from w
 
 **Open.** Neither script passes. The previous memo in each server record would cover only one onward transfer, and a memo derived from the idempotency key would let two copies both report `saved`. Neither was built.
 
-**Later.** [Memos now derive from the key](operation-state-machine.md#memos-from-keys), which fixes the second script.
+**Later.** [Memos now derive from the key](../operation-state-machine.md#memos-from-keys), which fixes the second script.
 
 **Fixed by the outcome `uncertain`.** The wallet cannot know the answer, but it can know when it does not.
 

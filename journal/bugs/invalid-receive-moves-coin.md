@@ -13,7 +13,7 @@ reason, such as a ballot of an earlier round, still voted for the ballot that wa
 
 **Test.** `TestOnlyRefusedTokensMakeAPaymentInvalid`.
 
-Both were later fixed by [binding each ballot to the spent root](voting-with-locks.md#invalid-must-be-final). The rest describes the earlier state.
+Both were later fixed by [binding each ballot to the spent root](../voting-with-locks.md#invalid-must-be-final). The rest describes the earlier state.
 
 **`preview` says `invalid` for a payment that `receive` saves.** `preview` reveals no token, and the servers report only the root. That differs alike whether 1 token or 13 were altered,
 and `receive` saves the first payment only. To refuse both, `receive` would need a round trip before its ballots, or a token path in each, which adds two thirds to their size. Neither was built.

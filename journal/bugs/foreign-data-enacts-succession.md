@@ -15,6 +15,6 @@ It never ignores the file, so a legitimately moved directory revives no key. Onl
 **Cost.** A moved data directory, or one that is named through another link, needs a current fleet file for its next start.
 
 **Limit.** A block-level clone or a volume at the same path keeps all three values (`cloned-data-enacts-succession`; it renames the directory back, and no real clone was run).
-[Operator keys](operator-keys.md) closed that: a rehearsal cannot sign.
+[Operator keys](../operator-keys.md) closed that: a rehearsal cannot sign.
 
 **Tests.** `TestRestartKeepsAdoptedSuccessions`, `TestMountedVolumesAndSecrets`, and the scripts.

@@ -1,6 +1,6 @@
 # A restore misses a coin behind an unsaved record
 
-**Fixed** by [voting with locks](voting-with-locks.md): no rollback within the bound undoes a record. The rest describes the earlier rules.
+**Fixed** by [voting with locks](../voting-with-locks.md): no rollback within the bound undoes a record. The rest describes the earlier rules.
 
 Simulator seed 20542126 failed at 83a9947: "the scan of B succeeded without its saved coin". There the later record was saved 32 ms afterwards, so the omission did no harm.
 A model then built the history in which it does, within the rollback bound and without a faulty server.

@@ -1,6 +1,6 @@
 # k8-copy-while-pending-saves-twice: an attempt that failed
 
-An independent tester, a model, copied a wallet directory while a `receive` was pending. Both copies reported `saved`, since they share the intent's memo. It is now fixed: a copied directory is noticed and draws new memos, and [a key's memo is derived](operation-state-machine.md#memos-from-keys), which removes the dilemma below for receives with a key.
+An independent tester, a model, copied a wallet directory while a `receive` was pending. Both copies reported `saved`, since they share the intent's memo. It is now fixed: a copied directory is noticed and draws new memos, and [a key's memo is derived](../operation-state-machine.md#memos-from-keys), which removes the dilemma below for receives with a key.
 
 **Attempt.** The commit "Try new memos for pending transfers that no server shows" checks a stored transfer on all 25 servers before its first ballot. If none shows a vote or a later record, it stores a new memo.
 That needs no way to tell a copy from a moved directory.

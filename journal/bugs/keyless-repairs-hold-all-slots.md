@@ -50,7 +50,7 @@ The last row above, as a script. On three idle cores, `wallet repair` of 300 coi
 
 **Cost.** Beside such a flood, each request with a key coin still waits for one of the flood's.
 
-**The rest.** A flood still delayed requests of its own kind. [One fair queue](gateway.md#one-queue) ended that.
+**The rest.** A flood still delayed requests of its own kind. [One fair queue](../gateway.md#one-queue) ended that.
 
 **Tests.** `TestFloodDoesNotDelayTheRequestOfAnotherWallet` and the script fail without the fix.
 

@@ -9,7 +9,7 @@ its first machine with that disk's witness. It voted with servers 13 to 24 for a
 
 ## Cause
 
-Since [vouching](vouching.md), only an ID with two vouchers started a recovery, but one peer's copy already changed the epoch. The stale process had one such peer.
+Since [vouching](../vouching.md), only an ID with two vouchers started a recovery, but one peer's copy already changed the epoch. The stale process had one such peer.
 It merged its replacement's ID, and attested in the replacement's epoch without the replacement's votes.
 
 ## Fix
