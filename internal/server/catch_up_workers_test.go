@@ -28,7 +28,8 @@ func TestDelayedWorkersCompareEachRangeWithoutAnotherRequest(t *testing.T) {
 	f.runFor(time.Second)
 	firstRequestCount := requestCount
 	f.runFor(time.Minute)
-	if status := target.GetStatus(); status.ComparedBlocks != 0 || requestCount == 0 || requestCount != firstRequestCount {
+	status := target.GetStatus()
+	if status.ComparedBlocks != 0 || requestCount == 0 || requestCount != firstRequestCount {
 		t.Fatalf("without workers, %d blocks were compared and %d requests followed the first %d; expected 0 and 0",
 			status.ComparedBlocks, requestCount-firstRequestCount, firstRequestCount)
 	}

@@ -124,8 +124,9 @@ func (a *chunkAllocator) grow() {
 	if a.memory == nil {
 		a.memory = new(arena)
 	}
-	for memory := a.memory.allocateBytes(heapChunkCount*entryChunkSize, entryChunkSize); len(memory) >= entryChunkSize; memory = memory[entryChunkSize:] {
-		a.chunks = append(a.chunks, memory[:0:entryChunkSize])
+	memory := a.memory.allocateBytes(heapChunkCount*entryChunkSize, entryChunkSize)
+	for chunk := range slices.Chunk(memory, entryChunkSize) {
+		a.chunks = append(a.chunks, chunk[:0])
 	}
 }
 

@@ -17,7 +17,8 @@ func generateFullTable(segmentCount int) []replica.State {
 		if offset >= segmentSize-BlockSize/2 || random.IntN(100) == 0 {
 			continue
 		}
-		state.Record.Generation, state.Record.Tag = coin.Generation(1+random.IntN(3*wideGeneration)), generateTag(random)
+		state.Record.Generation = coin.Generation(1 + random.IntN(3*wideGeneration))
+		state.Record.Tag = generateTag(random)
 		if random.IntN(100) == 0 {
 			*state = mutateState(*state, random)
 		}
@@ -58,7 +59,8 @@ func TestSegmentsLoadedInPlaceKeepTheirCoinsAndChanges(t *testing.T) {
 		s := mustOpen(t, options)
 		for index, loaded := range s.table.getSegments() {
 			// A copy would start at a cache line.
-			if tags := viewBytes(loaded.blocks[1].tags); round == 0 && len(alignStart(tags, cacheLineSize)) == len(tags) {
+			tags := viewBytes(loaded.blocks[1].tags)
+			if round == 0 && len(alignStart(tags, cacheLineSize)) == len(tags) {
 				t.Errorf("the tags of segment %d were copied, expected them in the file's content", index)
 			}
 		}

@@ -29,12 +29,13 @@ func measurePhase(b *testing.B, s *Store, name string, count, coinsPerSecond int
 	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 	slices.Sort(latencies)
 	b.ReportMetric(time.Since(startedAt).Seconds(), name+"-s")
-	b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/1e9, name+"-CPU-s")
+	cpuTime := time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+	b.ReportMetric(cpuTime.Seconds(), name+"-CPU-s")
 	b.ReportMetric(float64(after.Oublock-before.Oublock)*512/1e9, name+"-written-GB")
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, name+"-commit-p99-ms")
 }
 
-// BenchmarkWipe makes the writes of a wiped server: it adopts every record, and then installs every AN in scattered order.
+// BenchmarkWipe makes the writes of a wiped server: it adopts every record, and then installs scattered ANs.
 func BenchmarkWipe(b *testing.B) {
 	const coinsPerFix, stride = 30, 2654435761
 	for b.Loop() {
@@ -42,11 +43,14 @@ func BenchmarkWipe(b *testing.B) {
 		options.Parallelism, options.IsBusy = 2, func() bool { return true }
 		s := mustOpen(b, options)
 		stop := runCheckpoints(b, s)
-		source, offsets := Records{make([]coin.Generation, BlockSize), make([]coin.Tag, BlockSize)}, make([]uint16, BlockSize)
+		source := Records{make([]coin.Generation, BlockSize), make([]coin.Tag, BlockSize)}
+		offsets := make([]uint16, BlockSize)
 		for offset := range offsets {
 			source.Generations[offset], offsets[offset] = 1, uint16(offset)
 		}
-		measurePhase(b, s, "adopt", BlockSize, 4_000_000, func(first int) { s.AdoptRecords(first/BlockSize, offsets, &source) })
+		measurePhase(b, s, "adopt", BlockSize, 4_000_000, func(first int) {
+			s.AdoptRecords(first/BlockSize, offsets, &source)
+		})
 		ids := make([]coin.ID, coinsPerFix)
 		measurePhase(b, s, "install", coinsPerFix, 1_200_000, func(first int) {
 			for index := range ids {

@@ -128,7 +128,8 @@ func (a *AntiEntropy) sendDiff(s *step.Step) {
 	request := &wire.Diff{Exchange: a.members.NewExchange(), FirstBlock: a.nextBlock}
 	block := a.store.FindNextBlock(int(a.nextBlock))
 	for ; block < wire.BlockLimit && len(request.Checksums) < wire.MaxDiffChecksums; block = a.store.FindNextBlock(block + 1) {
-		request.Checksums = append(request.Checksums, wire.BlockChecksum{Block: uint32(block), Checksum: a.store.GetBlockChecksum(block)})
+		checksum := wire.BlockChecksum{Block: uint32(block), Checksum: a.store.GetBlockChecksum(block)}
+		request.Checksums = append(request.Checksums, checksum)
 	}
 	firstIndex := int(a.random.Uint64() >> 33)
 	for index := range min(len(request.Checksums), wire.MaxDiffDigests) {
