@@ -112,13 +112,13 @@ func TestHostRestoreCopiesWhatRevokesAReplacedToken(t *testing.T) {
 	older, readErr := os.ReadFile(filepath.Join(original, tokenStoreFileName))
 	current, secondErr := store.issueToken("alice", allScopes, false)
 	newer, rereadErr := os.ReadFile(filepath.Join(original, tokenStoreFileName))
-	manual, err := os.ReadFile("../../docs/http-api.md")
+	manual, err := os.ReadFile("../../docs/accounts.md")
 	if err := errors.Join(firstErr, readErr, secondErr, rereadErr, err, store.Close()); err != nil {
 		t.Fatal(err)
 	}
 	match := regexp.MustCompile("Copy `\\*.token` and `(.*?)`").FindSubmatch(manual)
 	if match == nil {
-		t.Fatal("http-api.md names no files to copy")
+		t.Fatal("accounts.md names no files to copy")
 	}
 	paths, _ := filepath.Glob(filepath.Join(original, string(match[1])))
 	for _, path := range paths {
