@@ -1,6 +1,6 @@
 # The gateway, pushed tickets and idle polls
 
-[Protocol](../docs/protocol.md#subscriptions) has the rules. The real runs here had 14 cores of an AMD EPYC machine whose other 18 were busy with builds and tests.
+[Protocol](../docs/subscriptions.md#subscriptions) has the rules. The real runs here had 14 cores of an AMD EPYC machine whose other 18 were busy with builds and tests.
 Its quiet payment p99 was 17 to 59 ms, where 8 is usual, and 14 cores are too few for `storm-tenth`. **Each figure is one run, and they compare only roughly.**
 
 ## One queue

@@ -11,7 +11,7 @@ when many servers had recovered ([wallet-repair.md](wallet-repair.md)).
 | Option | Requests after a recovery | Status |
 |---|---|---|
 | Each wallet asks the target (admit), or a peer that has its list (lookup) | One or more for each wallet and recovered server | Release 5d13407. Deleted in 48f6810. |
-| **Each incarnation has a horizon, and each coin in a wallet a stamp** | None for a wallet whose stamps are all below the horizon | Chosen, 48f6810. [Rules](../docs/protocol.md#loss-horizon). |
+| **Each incarnation has a horizon, and each coin in a wallet a stamp** | None for a wallet whose stamps are all below the horizon | Chosen, 48f6810. [Rules](../docs/subscriptions.md#loss-horizon). |
 
 No other design was built. A stamp has a resolution of 250 ms, so a wallet may repair a coin that was not lost; a repeated fix is harmless.
 A horizon that is too high would hide a fractured coin. It cannot authorize a fix, the audit stays as the backstop, and its due time is now stored.

@@ -15,7 +15,7 @@ Three restores came 28 s apart, and none healed before the next. The last took 1
 | All rates fell for 7 s while the servers were a third idle. | Catch-up and pings alone exceeded the limit. | The limit is 4 ms plus 5 times the quiet queueing, from 3 and 3. An idle link is pinged at most every 50 ms, from 20. |
 | The target had 34,000 waiting wallets and granted 78 a second until the others finished. Its successor then relayed for all of them. | Wallets that polled it after its start kept it as their primary. This probably was the late burst. | They move to another server, and choose a random relay. |
 
-A fix also carries one [aggregate MAC](../docs/protocol.md#tickets-and-boxes) instead of 13, which saves 96 of its 476 bytes at the target. The traced run already had that.
+A fix also carries one [aggregate MAC](../docs/repair.md#tickets-and-boxes) instead of 13, which saves 96 of its 476 bytes at the target. The traced run already had that.
 
 ## Result
 

@@ -12,7 +12,7 @@ A repair that ran out of retries waited up to 25 s for a poll.
 |---|---|
 | Slots, a notice rate and relay windows | Release 5d13407; [its figures](wire-version-1-figures.md). Deleted in 48f6810. |
 | The target issues credits to its peers, which spend them on grants | The first plan. **Reasoned about, not built,** so there is no measurement against it. |
-| **Each relay keeps its own window for each target** | Chosen, 48f6810. A [pacer and an allowance](../docs/protocol.md#flow-control) have since replaced it. |
+| **Each relay keeps its own window for each target** | Chosen, 48f6810. A [pacer and an allowance](../docs/repair.md#flow-control) have since replaced it. |
 
 A relay already sees each grant's answer, each fix's reply, and the queueing towards the issuers, the target and its wallets. A window there needs no
 messages for credits, and no state at the target. The cost is that no one bounds the sum: the first windows of all relays reach a slow target

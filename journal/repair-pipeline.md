@@ -1,7 +1,7 @@
 # Repair as a pipeline
 
 The goal was `storm-full` in 10 s. Under [credit windows](storm-credits.md) a fix cost 26 sealed frames, the target installed under a contended lock, and nothing could start before the target served.
-[Protocol](../docs/protocol.md#repair) describes what replaced that, and [Performance](../docs/performance.md) has the current figures.
+[Protocol](../docs/repair.md) describes what replaced that, and [Performance](../docs/performance.md) has the current figures.
 
 All runs had 25 VMs for servers and 28 four-core VMs for wallets, with an MTU of 1,500. A user-space tunnel carries every packet on the VM's own cores.
 **The hosts withheld a median of 10 to 18% of the VMs' CPU time, and up to 65%.** The quiet p99 was therefore 40 to 107 ms, where 25 is usual, and the released code took 38 s, where it had taken 20.
