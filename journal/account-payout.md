@@ -3,7 +3,7 @@
 ## The problem
 
 A hosted wallet's seed derives from the host's key and the wallet's ID. An export handed that seed to the user, who then held coins, later ones too,
-that the host could still spend (`k12-host-keeps-exported-seed`). The export also closed the account as a side effect, which needed a table of
+that the host could still spend (`host-keeps-exported-seed`). The export also closed the account as a side effect, which needed a table of
 passphrase digests and had five cases of its own.
 
 ## Options

@@ -70,7 +70,7 @@ The number is established, so wallets hear of every later one. The clock starts 
 A lying source cannot finish a block: that still takes a recovery quorum's digests. It can delay the lowest block, and so all later installs, as it could delay serving.
 A lying relay can replay valid fixes; the target refuses them above two million deferred coins.
 
-An early fix can raise a generation. The [rollback alert](bugs/k4-double-spend-without-alert.md) subtracts that like an adoption, or it would be false.
+An early fix can raise a generation. The [rollback alert](bugs/double-spend-without-alert.md) subtracts that like an adoption, or it would be false.
 
 ## Tests
 

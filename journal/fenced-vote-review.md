@@ -1,6 +1,6 @@
 # Review of the fenced vote
 
-Case: `k15-absent-server-freezes-coins`, which stays open. A second model tried to refute [the rule](waits-for-absent-servers.md#a-fenced-coin-and-one-absent-server)
+Case: `absent-server-freezes-coins`, which stays open. A second model tried to refute [the rule](waits-for-absent-servers.md#a-fenced-coin-and-one-absent-server)
 "a fenced server keeps or accepts a vote for the only candidate". It found no new double spend, reverted coin or lost coin, but two new waits. The rule was rejected.
 
 ## Where to start again

@@ -28,5 +28,5 @@ old data means. The other direction, in which `migrate` imports the store, neede
 ## Cases
 
 `revert-hides-older-*` became `upgrade-hides-older-*`, in which a file from before the upgrade is put back. `revert-calls-*` and `second-upgrade-revokes-current-tokens`
-needed an earlier release to write an upgraded directory. `upgrade-from-4fc1787-keeps-wallets` checks that it refuses to.
-A directory that went back from 4fc1787 can still reach this release, so `second-conversion-skips-backfill` and `upgrade-revokes-tokens-reissued-by-23ae138` now begin with 4fc1787.
+needed an earlier release to write an upgraded directory. `upgrade-keeps-transfers-and-tokens` checks that it refuses to.
+A directory that went back from 4fc1787 can still reach this release, so `second-conversion-skips-backfill` and `upgrade-revokes-tokens-reissued-after-downgrade` now begin with 4fc1787.

@@ -11,8 +11,8 @@ In each row the deciding party sees the same state after both histories, and the
 |---|---|---|---|
 | `last-holder-reverts-coin` | 24 servers lose a payment. | One corrupt server invents it. Nothing irreversible may follow from its word. | [The coin reverts](bugs/last-holder-reverts-coin.md) with an alert. If the payer has not spent it, the payee's repeated `receive` gets it back. |
 | `traceless-rollback-pays-twice` | An offline `send` with this key followed the snapshot. | None did, and the key is new. | [A fix would cost storage for each coin](operation-state-machine.md#what-no-design-fixes). |
-| `k11-kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
-| `upgrade-revokes-tokens-reissued-by-23ae138` | An earlier release issued the token after a return from 4fc1787. | It issued and replaced the token before the first upgrade, and an older file is back. | [Logging the replaced digests](bugs/second-upgrade-revokes-current-tokens.md) revives that token. No return from a later release is possible, so no new directory gets into this state. |
+| `kill-after-release-repeats-mint` | The command was killed after its last write. | It exited, and the user mints again. | [Why no design helps](operation-state-machine.md#what-no-design-fixes). |
+| `upgrade-revokes-tokens-reissued-after-downgrade` | An earlier release issued the token after a return from 4fc1787. | It issued and replaced the token before the first upgrade, and an older file is back. | [Logging the replaced digests](bugs/second-upgrade-revokes-current-tokens.md) revives that token. No return from a later release is possible, so no new directory gets into this state. |
 
 ## Waits whose fix changes the recovery rules
 
@@ -21,7 +21,7 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | Case | Cause | Candidate |
 |---|---|---|
 | `power-loss-waits-within-bound` | Six vouchers of seven IDs look like foreign disks. | None: a higher threshold admits cloned disks. |
-| `k3-recognized-disks-halt-fleet` | Two foreign disks look like the last holders after 23 rollbacks. | A stored mark for the coins on which they differ. |
+| `recognized-disks-halt-fleet` | Two foreign disks look like the last holders after 23 rollbacks. | A stored mark for the coins on which they differ. |
 
 ## Not yet fixed
 
@@ -30,7 +30,7 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `overload-after-reboots-drains-slowly` | Each payment with a forgotten vote needs queries, a new round and repairs, and [those do not yield enough](overload-ends-by-itself.md#what-remains). Generated overloads 1, 3, 6, 7 and 12 missed their limit. It runs only by name. |
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](bugs/catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
 
-[Disks of a memory clone](bugs/k3-cloned-rehearsal-disks.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
+[Disks of a memory clone](bugs/cloned-rehearsal-disks-overwrite-coins.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
 
 ## Delays and leads without a test
 

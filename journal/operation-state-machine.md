@@ -84,6 +84,6 @@ A tag of the history in each ID would need bits that 2^53 microseconds do not le
 
 | Case | Why |
 |---|---|
-| `k11-kill-after-release-repeats-mint` | The command is killed after its last write. Every file and every server is then as after a success, and the next identical command line is a retry in one history and a second mint in the other. A helper process that awaits the exit status only moves that write, and the status can still be lost on its way to the script. The difference exists only in the caller, and `--idempotency-key` is the interface that states it. Requiring that flag would break every released script, and one that generates the key on its command line would pay twice as before. |
-| `k8-winner-reports-taken` | This wallet won and a copy spent the coin, or a rival won and spent it. Only the coin's earlier records tell those apart. The previous tag on each server, 24 more bytes a coin, covers one onward transfer; any number needs a public ledger of all transfers. `taken` is true in both histories. With a key, the copy that spent the coin reports the payment, unless it is lost. [A check](operations-check.md#the-two-known-issues) found that this shows a cost, not an impossibility. |
+| `kill-after-release-repeats-mint` | The command is killed after its last write. Every file and every server is then as after a success, and the next identical command line is a retry in one history and a second mint in the other. A helper process that awaits the exit status only moves that write, and the status can still be lost on its way to the script. The difference exists only in the caller, and `--idempotency-key` is the interface that states it. Requiring that flag would break every released script, and one that generates the key on its command line would pay twice as before. |
+| `winner-reports-taken` | This wallet won and a copy spent the coin, or a rival won and spent it. Only the coin's earlier records tell those apart. The previous tag on each server, 24 more bytes a coin, covers one onward transfer; any number needs a public ledger of all transfers. `taken` is true in both histories. With a key, the copy that spent the coin reports the payment, unless it is lost. [A check](operations-check.md#the-two-known-issues) found that this shows a cost, not an impossibility. |
 | `traceless-rollback-pays-twice` | The volume returns to an earlier state, with its inodes, and the forgotten payment is unclaimed. A `send` needs no server, so neither the files nor the fleet differ from a history without it. A write on the servers for each send would end offline payments. |

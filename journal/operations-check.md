@@ -50,8 +50,8 @@ A list of those coins would be exact, but a payer could grow it without limit. T
 
 ## The two known issues
 
-- **`k11-kill-after-release-repeats-mint`:** the argument holds for an unchanged command line, since only the caller can tell the two histories apart. An interface does fix it, a mandatory key, and was rejected for compatibility.
-- **`k8-winner-reports-taken`:** the argument shows a cost, not an impossibility. Servers could keep each coin's earlier tags, for ever or for a stated time, and answer only for a root that the caller derives, so no public ledger is needed.
+- **`kill-after-release-repeats-mint`:** the argument holds for an unchanged command line, since only the caller can tell the two histories apart. An interface does fix it, a mandatory key, and was rejected for compatibility.
+- **`winner-reports-taken`:** the argument shows a cost, not an impossibility. Servers could keep each coin's earlier tags, for ever or for a stated time, and answer only for a root that the caller derives, so no public ledger is needed.
   An outcome `uncertain` for a coin that has moved on would at least not be misread as unpaid. Neither was built.
   The issue is also wider than its script: after a return, the repeat of a keyed `receive` was `taken` whenever the lost wallet had spent the coin, over 1,000 times here. Once the first answer had been lost with the daemon, so nothing reported those coins.
 

@@ -4,8 +4,8 @@ Earlier work had recorded these as possibly misleading. An engineer, a model, ra
 
 | Signal | Result |
 |---|---|
-| A hung disk shows only at its next write. | [Fixed earlier](bugs/hung-disk-signals.md); `k24-idle-hung-disk-looks-healthy` passes. |
-| `fleet assemble` does not sync its directory. | Fixed earlier; `k24-assemble-omits-directory-sync` passes. |
+| A hung disk shows only at its next write. | [Fixed earlier](bugs/hung-disk-signals.md); `idle-hung-disk-looks-healthy` passes. |
+| `fleet assemble` does not sync its directory. | Fixed earlier; `assemble-omits-directory-sync` passes. |
 | Load hides a returned server's small deficit. | Real, and fixed below. |
 | `fleet down` trusts the process ID of an earlier release's server. | Real, and fixed below. |
 | A lost `--plain-servers` machine gives `FAILED`. | It does, with every coin unhealed on that server and none lost. Kept: the coordinator cannot tell that machine from a server that the outside faults hung for good, which is what such a run must find. `TestAuditNeverSkipsAPlainServer` and the checker's case "24 servers" pin it. A test on real processes passed too, but took 95 s and was not kept. |

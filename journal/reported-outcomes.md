@@ -1,9 +1,9 @@
 # One stored rule for operations without a key
 
-Cases: `caller-key-with-reserved-prefix-pays-twice`, `k11-mint-repeats-after-resume`, `killed-cancel-hides-claimed-coins`,
+Cases: `caller-key-with-reserved-prefix-pays-twice`, `mint-repeats-after-resume`, `killed-cancel-hides-claimed-coins`,
 `keyed-and-keyless-receive-both-saved`, `keyed-and-keyless-retry-both-saved`, `copy-of-finished-receive-saves-again`,
-`k9-keyless-receive-after-restart`, `resume-forgets-unreported-receive`, `resume-drops-saved-part-of-receive`, `rotate-repeat-reports-success`,
-`k11-killed-send-returns-claimed-payment`, `send-rerun-delivers-cancelling-payment`, `free-key-skips-confirmation`, `upgrade-refuses-pending-rotate`.
+`keyless-receive-unreported-after-restart`, `resume-forgets-unreported-receive`, `resume-drops-saved-part-of-receive`, `rotate-repeat-reports-success`,
+`killed-send-returns-claimed-payment`, `send-rerun-delivers-cancelling-payment`, `free-key-skips-confirmation`, `upgrade-refuses-pending-rotate`.
 Independent testers, all models, found them at 23ae138.
 
 The code has since [moved into one state machine](operation-state-machine.md), where a read is no report and `Delivery` is gone.

@@ -119,11 +119,11 @@ The checker was left as strict as it is, so the seed still fails. Not counting a
 
 ## Searches with failovers and cloned disks
 
-These faults changed every generated schedule, so earlier seed numbers name other runs now. [The corrupt round](bugs/k1-corrupt-round-gives-two-records.md) of seed 5037985 is fixed, and has a trace.
+These faults changed every generated schedule, so earlier seed numbers name other runs now. [The corrupt round](bugs/corrupt-round-gives-two-records.md) of seed 5037985 is fixed, and has a trace.
 
 | Commit | Seeds | Result |
 |---|---|---|
-| Before de388f5 | 7,000,000 to 7,024,999 | Nine [false alarms](bugs/k5-earlier-witness-double-spend.md#tests) on heartbeats |
+| Before de388f5 | 7,000,000 to 7,024,999 | Nine [false alarms](bugs/earlier-witness-double-spend.md#tests) on heartbeats |
 | Before 2accdef | 7,100,000 to 7,119,999 | No failure |
 | b7a75df | 7,300,000 to 7,329,999 | No failure |
 

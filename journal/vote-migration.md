@@ -98,4 +98,4 @@ They served 3.6 s after their start. Every coin then had one owner, and no walle
 
 ## Tests
 
-`internal/server/migration_test.go`, `TestFindFinalRecord`, and the case `upgrade-from-4fc1787-settles-votes`. Ten safeguard markers each make a test fail when their rule is removed.
+`internal/server/migration_test.go`, `TestFindFinalRecord`, and the case `upgrade-settles-open-votes`. Ten safeguard markers each make a test fail when their rule is removed.

@@ -3,15 +3,15 @@
 ## The problem
 
 A record was final on 13 votes of one round. Two sets of 13 among 25 can share exactly one server, so one server that voted both ways
-let two wallets save one payment, with every other server correct. `k1-corrupt-server-double-spend` showed it on real processes.
+let two wallets save one payment, with every other server correct. `corrupt-server-double-spend` showed it on real processes.
 
 Four other bugs had the same root, which is that a round could only end by being proved dead:
 
 | Bug | Cause |
 |---|---|
-| `k1-corrupt-round-gives-two-records`, and a round raised by 1 | Raising a round dropped its vote, so a corrupt round hid a vote on which a certificate rested. |
-| `k15-absent-server-freezes-coins` | A fenced voter needed all 24 peers before it could vote again. |
-| `k16-split-vote-with-one-possible-winner` | A round that one absent server could complete never died. |
+| `corrupt-round-gives-two-records`, and a round raised by 1 | Raising a round dropped its vote, so a corrupt round hid a vote on which a certificate rested. |
+| `absent-server-freezes-coins` | A fenced voter needed all 24 peers before it could vote again. |
+| `split-vote-blocks-only-possible-winner` | A round that one absent server could complete never died. |
 | [A restore misses a coin](bugs/restore-misses-coin-behind-unsaved-record.md) | One rollback could undo a record that a single server had installed. |
 
 ## Options

@@ -2,7 +2,7 @@
 
 [Voting with locks](voting-with-locks.md) has since ended the first two.
 
-Cases: `k15-absent-server-freezes-coins`, `k16-split-vote-with-one-possible-winner`, `power-loss-waits-within-bound`, `k3-recognized-disks-halt-fleet`.
+Cases: `absent-server-freezes-coins`, `split-vote-blocks-only-possible-winner`, `power-loss-waits-within-bound`, `recognized-disks-halt-fleet`.
 Testers, which are models, found them at 23ae138. None loses a coin, and each wait is [logged](bugs/unlogged-waits.md). A model made these attempts.
 A rule may replace one of these waits only after an independent attempt to refute it, and 1,000,000 simulator seeds.
 

@@ -2,7 +2,7 @@
 
 **Problem.** Testers, which are models, replaced a wallet's directory with an older copy, as a phone's backup does. The wallet showed 10 coins of 57, and sent spent ones
 (`older-directory-hides-coins`, `older-volume-hides-coins`). A restored host counted 17 coins of 10, and issued a void payment (`restored-host-issues-void-payment`).
-A plain `rotate` after a restore took back a payment (`k10-restored-rotate-voids-payment`). In each case the wallet had forgotten operations, and acted as if it had not.
+A plain `rotate` after a restore took back a payment (`restored-rotate-voids-payment`). In each case the wallet had forgotten operations, and acted as if it had not.
 
 ## Noticing a copy
 

@@ -1,7 +1,7 @@
 # Gaps in the refusal of lost idempotency keys
 
 Cases: `earlier-format-database-hides-rollback`, `backup-frees-lost-idempotency-key`, `zeroed-branch-loses-intact-keys`, `destroyed-operation-frees-key`. Independent testers, models, found the first three
-by attacking salvage and [the detection of an older database](k2-older-wallet-database-hides-coins.md); the last was a known limit of `recover`.
+by attacking salvage and [the detection of an older database](older-wallet-database-hides-coins.md); the last was a known limit of `recover`.
 
 **Symptom.** A key paid twice: after `wallet.db.v2` was put back; after a wallet that refused the key was backed up and restored; after `recover` dropped the send's row, which was destroyed or under a zeroed branch.
 

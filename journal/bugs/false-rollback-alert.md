@@ -1,6 +1,6 @@
 # A rollback alert within the bound
 
-A model found this in its [review of the fenced vote](../fenced-vote-review.md). The alert on [sums of generations](k4-double-spend-without-alert.md) is newer than 23ae138, so no release has the bug.
+A model found this in its [review of the fenced vote](../fenced-vote-review.md). The alert on [sums of generations](double-spend-without-alert.md) is newer than 23ae138, so no release has the bug.
 
 **How it showed.** A payment has 13 votes, and one voter holds its record. Six voters roll back, and the other six reboot. The holder logged "rollback bound exceeded", whether it ran throughout or returned later.
 

@@ -1,4 +1,4 @@
-# killed-init-cannot-be-repeated, k24-assemble-omits-directory-sync
+# killed-init-cannot-be-repeated, assemble-omits-directory-sync
 
 **Found by** two testers, both models, at 23ae138.
 

@@ -11,4 +11,4 @@ The server recovered by itself, but had told operators to replace or trust healt
 
 **Limit.** By reading, replies that are that far apart in a repeated read still cause the message.
 
-**Test.** `TestLateSetRepliesCauseNoRequestForOperators` fails without the fix. `k3-recognized-disks-halt-fleet` requires the message in a true wait.
+**Test.** `TestLateSetRepliesCauseNoRequestForOperators` fails without the fix. `recognized-disks-halt-fleet` requires the message in a true wait.

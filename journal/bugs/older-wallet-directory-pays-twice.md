@@ -12,4 +12,4 @@ Only a record of the key outside the directory separates them. Considered:
 - **Elsewhere on the machine.** A second commit log in the user's state directory would catch this script, but not a snapshot of the machine or a move to another. It would make every wallet write outside its directory.
   Linking `wallet.db.commits` to another volume does not work for root, which opens the log without following links. A tester, a model, saw it work for another user.
 
-**Fixed parts.** The directory's evidence is now used for [a lost database](restore-ignores-intact-commit-log.md), [an older database](k2-older-wallet-database-hides-coins.md), [a destroyed row](restored-key-is-freed-by-damage.md) and [a lost key file](restore-sets-aside-intact-database.md).
+**Fixed parts.** The directory's evidence is now used for [a lost database](restore-ignores-intact-commit-log.md), [an older database](older-wallet-database-hides-coins.md), [a destroyed row](restored-key-is-freed-by-damage.md) and [a lost key file](restore-sets-aside-intact-database.md).

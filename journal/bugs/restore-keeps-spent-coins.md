@@ -1,6 +1,6 @@
 # A restore took undecided coins for owned
 
-Cases: `restore-keeps-spent-coins`, `restore-keeps-spent-coins-in-partition`, `k10-send-during-restore-voids-payment`, `k20-restore-blocked-by-unrelated-coin`, `sends-during-restore-exhaust-host`. Independent testers, which are models, found them.
+Cases: `restore-keeps-spent-coins`, `restore-keeps-spent-coins-in-partition`, `send-during-restore-voids-payment`, `restore-blocked-by-unrelated-coin`, `sends-during-restore-exhaust-host`. Independent testers, which are models, found them.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -13,7 +13,7 @@ So does a won transfer that still lacks 13 ANs, which has no test.
 
 **Rejected, by reading.** Leaving the coin to the check, which can also recognize the seed's own later rotation. The check may have passed the coin already, and the restore would then end with a spent coin.
 
-**Limit.** The restored cancel itself still ends as `taken`, also if the original only rotated the coins, which the restore then finds. It is the answer of `k8-winner-reports-taken`, and the send is `uncertain`.
+**Limit.** The restored cancel itself still ends as `taken`, also if the original only rotated the coins, which the restore then finds. It is the answer of `winner-reports-taken`, and the send is `uncertain`.
 
 **Cost.** A payment that was claimed and spent on before such a cancel is now `uncertain` too.
 

@@ -13,7 +13,7 @@ A tester, a model, upgraded a host of 3ef1663, replaced a token, went back with 
 In the script's history, X is issued last instead, into a new file. Both end with a bbolt file that holds X and a log that knows only Y and Z, so no content of the log separates them.
 The file holds no time, and its inode and times are equally new after `rm` and `cp`. A revoked token can be issued again, while a revived one can spend, so the change was dropped.
 
-**With 23ae138** (`upgrade-revokes-tokens-reissued-by-23ae138`). A second tester removed a damaged `tokens.db` under that release, with the same result.
+**With 23ae138** (`upgrade-revokes-tokens-reissued-after-downgrade`). A second tester removed a damaged `tokens.db` under that release, with the same result.
 That is a regression of [the fix for a revived token](revert-hides-older-wallet-database.md), before which the log was discarded. The fix stays, for the reason above.
 
 **Way out.** Issue those tokens again, or remove `tokens.db.commits` together with `tokens.db`, with which the script passes.

@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# A 3ef1663 wallet keeps wallet.db on a persistent volume, through a symbolic link in a directory that each start creates anew.
+# The conversion must write the link's target, so that later payments reach that volume. Run from the project's root.
+support_directory=$(realpath "$(dirname "$0")/../support")
+. "$support_directory/earlier_release.bash"
+current_binary=$(realpath "${LODESTONE:?}")
+LODESTONE=$(build_release 3ef1663) || { echo "ERROR: 3ef1663 does not build"; exit 2; }
+. "$support_directory/common.bash"; . "$support_directory/daemon.bash"; . "$support_directory/faults.bash"
+create_wallets volume shop
+link_directory() { rm -rf payer; mkdir -m 700 payer; ln -s "$directory"/volume/{wallet.db,wallet.key,fleet.toml} payer/; }
+link_directory; mint_coins payer 10
+link_directory; [ "$(get_owned_count payer)" = 10 ] || abort_case "3ef1663 does not write through the link"
+run_setup fleet down --dir fleet; lodestone=$current_binary; run_setup fleet up --dir fleet
+# The control converts the file under its real name.
+! is_control || run_setup wallet balance --dir volume
+run_setup wallet send 3 --dir payer --out first --yes --idempotency-key invoice-1
+run_setup wallet receive first --dir shop
+mint_coins payer 5
+ls -l payer
+link_directory
+run_setup wallet resume --dir payer; "$lodestone" wallet check --dir payer | tail -n 1
+payer_count=$(get_owned_count payer)
+close_gap payer
+"$lodestone" wallet send 3 --dir payer --out second --yes --idempotency-key invoice-1 && "$lodestone" wallet receive second --dir shop
+shop_count=$(get_owned_count shop)
+[ "$payer_count" = 12 ] && [ "$shop_count" = 3 ] || fail "the link's target has $payer_count of the 12 saved coins, and one idempotency key for 3 coins paid $shop_count"
+echo "PASS: the link's target has every change"

@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# One branch page below the root of a host's wallet.db reads as zeros, as after 'dd conv=noerror,sync'. Every row is intact,
+# so after `recover` the history must still have the wallet's payment.
+support_directory=$(realpath "$(dirname "$0")/../support")
+. "$support_directory/common.bash"; . "$support_directory/database.bash"
+create_wallets payer; mint_coins payer 6; create_host host; start_daemon host || exit 2
+create_hosted_wallet alice >/dev/null; fund_hosted_wallet alice 6
+send_order() { call_api /wallets/alice/v1/send -H 'Idempotency-Key: invoice-1' -d '{"count":3}' | jq -r '.id // .code'; }
+first_id=$(send_order)
+for index in {1..200}; do create_hosted_wallet "wallet-$index" >/dev/null; done
+stop_daemon
+# The control changes one byte of that page.
+edit_database host/wallet.db "
+assert len(branches) > 2
+page = 4096 * struct.unpack_from('<Q', data, root + 24)[0]
+if ${CONTROL:-0}: data[page + 4095] ^= 1
+else: data[page:page + 4096] = bytes(4096)"
+start_daemon host || { cat serve.log; echo "ERROR: the host does not start"; exit 2; }
+call_api /metrics | grep '^lodestone_wallet_damaged'
+call_api /v1/wallets --fail -d '{"id":"alice","recover":true}' >/dev/null || { echo "ERROR: recover failed"; exit 2; }
+stored_id=$(call_api "/wallets/alice/v1/history/$first_id" | jq -r '.id // .code'); stop_daemon
+[ "$stored_id" = "$first_id" ] || fail "the history answers $stored_id for a payment whose row is intact"
+echo "PASS: the history has the payment"
