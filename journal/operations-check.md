@@ -16,7 +16,7 @@ It excused `taken` if the payee had returned since its first attempt. No server 
 | Code | Runs of 60 to 90 s | Orders | Returns | Violations |
 |---|---|---|---|---|
 | d17f5b5 | 1 | 1,196 | 3 | One void payment, one false gap of the host, and 3 false restored coins in intact wallets. |
-| With the first fix below | 5 | 11,616 | 28 | None. 901 commands and 72 daemons were killed. One order was never reported (`k8` below), nor was a contested one whose `cancel` was cut off by a return. |
+| With the first fix below | 5 | 11,616 | 28 | None. 901 commands and 72 daemons were killed. One order was never reported (`winner-reports-taken` below), nor was a contested one whose `cancel` was cut off by a return. |
 
 An earlier run of d17f5b5 ended in an error of the script. Its log had a false gap too.
 
