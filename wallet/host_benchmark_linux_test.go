@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"runtime"
 	"runtime/debug"
@@ -23,12 +22,8 @@ var (
 	hostCoinCount   = flag.Int("host-coins", 2, "coins of each wallet in the host benchmarks")
 )
 
-const (
-	// restoredServer is the server that the heal benchmarks restore or wipe.
-	restoredServer = 7
-	// firstPollDelay is the time within which every running wallet polls.
-	firstPollDelay = 30 * time.Second
-)
+// firstPollDelay is the time within which every running wallet polls.
+const firstPollDelay = 30 * time.Second
 
 // populateWallets gives walletCount wallets one payment of coinCount coins each.
 // createPayee returns the wallet with index, which is closed afterwards unless it belongs to a host.
@@ -77,17 +72,6 @@ func reportDuration(b *testing.B, unit string, run func()) {
 	start := time.Now()
 	run()
 	b.ReportMetric(time.Since(start).Seconds(), unit)
-}
-
-// takeSnapshot returns a function that restarts restoredServer with the data that it has now.
-func takeSnapshot(ctx context.Context) (restoreServer func()) {
-	snapshot := filepath.Join(createDirectory(), "snapshot")
-	must(0, localFleet.Snapshot(ctx, restoredServer, snapshot))
-	return func() {
-		must(0, localFleet.Kill(restoredServer))
-		must(0, localFleet.Restore(restoredServer, snapshot))
-		startServers()
-	}
 }
 
 // BenchmarkHostHeal restores a snapshot that predates every coin of a running host. Use -benchtime 1x.
