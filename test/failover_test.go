@@ -324,6 +324,37 @@ func TestLostCommitsBeginAGapAndSuspendTheTokens(t *testing.T) {
 	}
 }
 
+// A stopped daemon cannot tell whether another has served since the dump, even with synchronous replication.
+func TestRestoredDumpBeginsAGapUnlessTheMoveIsConfirmed(t *testing.T) {
+	f := acquireFleet(t)
+	server := testenv.StartPostgres(t)
+	server.StartReplica(true)
+	h := f.createHost()
+	h.moveToDatabase(server.GetURL())
+	dump := func() { server.RunProgram("pg_dump", "--format", "custom", "--file", "dump", "lodestone") }
+	restore := func() { server.RunProgram("pg_restore", "--clean", "--dbname", "lodestone", "dump") }
+	daemon := h.startDaemon(h.directory)
+	alice, err := h.createAccount("alice")
+	requireNoError(t, err)
+	h.stopDaemon(daemon)
+	dump()
+	restore()
+	f.runCommand(cli.ExitOK, append([]string{"wallet", "confirm-move", "--yes", "--dir", h.directory},
+		h.databaseFlags...)...)
+	daemon = h.startDaemon(h.directory)
+	h.requireCode(alice.buildRead("balance"), "")
+
+	h.stopDaemon(daemon)
+	dump()
+	daemon = h.startDaemon(h.createStandbyDirectory())
+	_, err = h.replaceToken(alice.id)
+	requireNoError(t, err)
+	h.stopDaemon(daemon)
+	restore()
+	h.startDaemon(h.directory)
+	h.requireCode(alice.buildRead("balance"), "tokens_suspended")
+}
+
 func TestStandbyLearnsSuccessionsFromTheDatabase(t *testing.T) {
 	f := acquireDisposableFleet(t)
 	f.killServers()

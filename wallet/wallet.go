@@ -51,6 +51,7 @@ type Options struct {
 	// balance, the history and backups are then available, and every change fails with [ErrStorage].
 	IsReadOnly bool
 	// IsMoved states that the directory is the newest and only copy of its wallet, so that opening it begins no [Gap].
+	// With Database, it states that no other process has served the host since this directory's was closed.
 	// Set it for one call after a deliberate move, never permanently. See [Wallet.ConfirmMove].
 	IsMoved bool
 	// Database, unless it is the zero value, puts a host on PostgreSQL. A single wallet cannot use it.

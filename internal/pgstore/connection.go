@@ -57,6 +57,8 @@ type Config struct {
 	GetPassword func() (string, error)
 	// Lease is how long the Store stays usable without a renewal. 0 means [DefaultLease].
 	Lease time.Duration
+	// IsMoved states that no term has followed that of the position file, so that its holder verifies a new timeline.
+	IsMoved bool
 	// KeyCheck identifies the host's key, and reveals nothing about it.
 	KeyCheck []byte
 	// PositionPath is the position file in FS. No other process may use it.

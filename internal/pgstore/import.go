@@ -74,7 +74,7 @@ func Stage(ctx context.Context, config Config, id MoveID, sequence uint64, rows 
 			WITH host AS (INSERT INTO lodestone_host VALUES ($1, $2, $3, true, 1, 0, 0, 0)),
 				checkpoint AS (INSERT INTO lodestone_checkpoint VALUES ($4, 0))
 			INSERT INTO lodestone_terms VALUES (1, $4, `+timelineExpression+`, 0, $5)`,
-			formatVersion, config.KeyCheck, id[:], generateTermID(), sequence)
+			formatVersion, config.KeyCheck, id[:], generateID(), sequence)
 		return err
 	})
 	err = s.checkCommit(err)
@@ -126,7 +126,7 @@ func Activate(ctx context.Context, config Config, id MoveID) error {
 	} else if err != nil {
 		return classifyError(err)
 	}
-	// Nothing is ever committed in the first term, so this directory can verify a timeline that starts in it.
+	// Nothing is ever committed in the first term, so this directory counts as its holder.
 	file, err := config.readPositionFile()
 	if err != nil || term > 1 || file.stored.Term > 0 {
 		return err

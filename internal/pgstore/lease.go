@@ -17,7 +17,7 @@ const renewLease = `
 	UPDATE lodestone_host SET renewal_count = renewal_count + 1, lease_ms = $4
 	WHERE term = $1 AND loss_term < term
 		AND EXISTS (SELECT FROM lodestone_terms WHERE term = $1 AND id = $2 AND commit_count >= $3)
-	RETURNING true`
+	RETURNING ` + isSynchronousExpression
 
 var errTermEnded = errors.New("another daemon has taken over, or the database has lost commits")
 
@@ -27,6 +27,7 @@ type term struct {
 	sequence                          uint64
 	// checkpointCount is the commit count of the last checkpoint.
 	checkpointCount int64
+	verifierID      int64
 	// startTime precedes the statement that began the term.
 	startTime time.Time
 }
@@ -84,11 +85,14 @@ func (s *Store) renewLease(lease time.Duration) error {
 	defer cancel()
 	commitCount := s.head.Load().commitCount
 	row := s.leaseSession.QueryRow(ctx, renewLease, s.term.number, s.term.id, commitCount, lease.Milliseconds())
-	err := row.Scan(nil)
+	var isSynchronous bool
+	err := row.Scan(&isSynchronous)
 	if isNoRows(err) {
 		return errTermEnded
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		return s.describeExpiry()
+	} else if err == nil {
+		s.verifierID.Store(getVerifierID(isSynchronous))
 	}
 	return s.leaseSession.checkCommit(err)
 }
@@ -106,5 +110,5 @@ func (s *Store) keepPosition() {
 }
 
 func (s *Store) getPosition(isFinal bool) position {
-	return position{s.term.number, s.term.id, s.head.Load().commitCount, isFinal}
+	return position{s.term.number, s.term.id, s.head.Load().commitCount, isFinal, s.verifierID.Load()}
 }

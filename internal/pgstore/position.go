@@ -24,6 +24,18 @@ type position struct {
 	CommitCount int64 `json:"commit_count"`
 	// IsFinal means that the process held Term and has stopped using it. No later commit in it was acknowledged.
 	IsFinal bool `json:"is_final"`
+	// VerifierID is the currentRunID of the holder of Term if its commits awaited a replica, and otherwise 0.
+	VerifierID int64 `json:"verifier_id,omitempty"`
+}
+
+// currentRunID differs after each restart of the program.
+var currentRunID = generateID()
+
+func getVerifierID(isSynchronous bool) int64 {
+	if isSynchronous {
+		return currentRunID
+	}
+	return 0
 }
 
 type storedPosition struct {

@@ -24,9 +24,13 @@ const timelineExpression = `concat_ws('/', (SELECT system_identifier FROM pg_con
 	left(pg_walfile_name(pg_current_wal_lsn()), 8), (SELECT oid FROM pg_database WHERE datname = current_database()),
 	'lodestone_terms'::regclass::oid)`
 
+// isSynchronousExpression is true if each commit, and so each takeover, awaits a replica.
+const isSynchronousExpression = `current_setting('synchronous_standby_names') <> ''`
+
 const selectState = `
 	SELECT format_version, key_check, is_staged, renewal_count, lease_ms, loss_term, t.term, id, timeline, commit_count,
-		coalesce((SELECT commit_count FROM lodestone_terms WHERE term = $1 AND id = $2), -1)
+		coalesce((SELECT commit_count FROM lodestone_terms WHERE term = $1 AND id = $2), -1),
+		` + isSynchronousExpression + `
 	FROM lodestone_host h JOIN lodestone_terms t USING (term)`
 
 // beginTerm changes nothing if the lease was renewed. It waits for a running commit or checkpoint of the previous term.
@@ -57,6 +61,7 @@ type state struct {
 	termTimeline string
 	// ownCommitCount is the stored commit count of the term of the standby's position, or -1 if that term is missing.
 	ownCommitCount int64
+	isSynchronous  bool
 }
 
 // standby is one call of Acquire.
@@ -70,9 +75,9 @@ type standby struct {
 	// observed has been the state of the lease on this timeline since observationTime.
 	observed        leaseState
 	observationTime time.Time
-	// attemptedTermIDs has the terms that s may have begun without learning so. They have no commit.
-	attemptedTermIDs map[int64]bool
-	loggedMessage    string
+	// attemptedTerms has, by ID, the terms that s may have begun without learning so. They have no commit.
+	attemptedTerms map[int64]*term
+	loggedMessage  string
 }
 
 // Acquire waits until no other process holds the lease, and returns the Store. It also waits while the database is
@@ -86,7 +91,7 @@ func Acquire(ctx context.Context, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &standby{config: &config, file: file, position: file.stored, attemptedTermIDs: map[int64]bool{}}
+	s := &standby{config: &config, file: file, position: file.stored, attemptedTerms: map[int64]*term{}}
 	for {
 		begun, err := s.poll(ctx)
 		if begun != nil {
@@ -138,9 +143,7 @@ func (s *standby) poll(ctx context.Context) (*term, error) {
 			"known_commit", s.position.CommitCount, "stored_term", current.term, "stored_commit", current.commitCount)
 		return nil, s.recordLoss(ctx, current)
 	}
-	wasHolder := s.position.IsFinal && s.position.TermID == current.termID || s.attemptedTermIDs[current.termID]
-	s.position = position{current.term, current.termID, current.commitCount, wasHolder}
-	s.file.writeIfDue(s.position)
+	s.advancePosition(current)
 	if current.leaseState != s.observed {
 		s.observed, s.observationTime = current.leaseState, time.Now()
 	}
@@ -148,7 +151,7 @@ func (s *standby) poll(ctx context.Context) (*term, error) {
 	//safeguard:replace database-timeline-verified current.termTimeline == s.timeline => true
 	isVerified := current.termTimeline == s.timeline || current.lossTerm == current.term
 	switch {
-	case wasHolder:
+	case s.position.IsFinal && (isVerified || s.canVerifyTimeline()):
 	case !isVerified && silence < verificationLeases*max(current.lease, s.config.Lease):
 		s.logOnce(slog.LevelWarn, "the database has a new timeline; waiting for the last active daemon to verify it")
 		return nil, nil
@@ -161,6 +164,24 @@ func (s *standby) poll(ctx context.Context) (*term, error) {
 		return nil, nil
 	}
 	return s.beginTerm(ctx, current)
+}
+
+// advancePosition moves the position of s to current, which has it or has recorded its loss.
+func (s *standby) advancePosition(current state) {
+	if attempted := s.attemptedTerms[current.termID]; attempted != nil {
+		s.position = position{IsFinal: true, VerifierID: attempted.verifierID}
+	} else if s.position.TermID != current.termID {
+		s.position = position{}
+	}
+	s.position.Term, s.position.TermID, s.position.CommitCount = current.term, current.termID, current.commitCount
+	s.file.writeIfDue(s.position)
+}
+
+// canVerifyTimeline reports whether s, the holder of the last stored term, can exclude that a later term is lost.
+// Another process may have held one while s was stopped, or while s and an asynchronous replica were cut off.
+func (s *standby) canVerifyTimeline() bool {
+	//safeguard:replace database-verifier-saw-last-term s.position.VerifierID == currentRunID => true
+	return s.position.VerifierID == currentRunID || s.config.IsMoved
 }
 
 func (s *standby) connect(ctx context.Context) (err error) {
@@ -184,7 +205,7 @@ func (s *standby) readState(ctx context.Context) (current state, err error) {
 	var isStaged bool
 	err = s.session.QueryRow(ctx, selectState, s.position.Term, s.position.TermID).Scan(
 		&version, &keyCheck, &isStaged, &current.renewalCount, &leaseMilliseconds, &current.lossTerm, &current.term,
-		&current.termID, &current.termTimeline, &current.commitCount, &current.ownCommitCount)
+		&current.termID, &current.termTimeline, &current.commitCount, &current.ownCommitCount, &current.isSynchronous)
 	current.lease = time.Duration(leaseMilliseconds) * time.Millisecond
 	switch {
 	case isNoRows(err):
@@ -219,12 +240,12 @@ func (s *standby) recordLoss(ctx context.Context, current state) error {
 	return s.session.checkCommit(err)
 }
 
-func generateTermID() int64 { return rand.Int64() | 1 }
+func generateID() int64 { return rand.Int64() | 1 }
 
 // beginTerm returns nil without an error if another process was first.
 func (s *standby) beginTerm(ctx context.Context, current state) (*term, error) {
-	begun := &term{number: current.term + 1, id: generateTermID(), startTime: time.Now()}
-	s.attemptedTermIDs[begun.id] = true
+	begun := &term{number: current.term + 1, id: generateID(), startTime: time.Now()}
+	begun.verifierID, s.attemptedTerms[begun.id] = getVerifierID(current.isSynchronous), begun
 	err := s.session.QueryRow(ctx, beginTerm, current.term, current.renewalCount, s.config.Lease.Milliseconds(),
 		begun.id, s.timeline).Scan(&begun.commitCount, &begun.sequence, &begun.lossTerm, &begun.checkpointCount)
 	if isNoRows(err) {

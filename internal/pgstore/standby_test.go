@@ -23,7 +23,7 @@ func pollOnce(t *testing.T, config Config) {
 	t.Helper()
 	file, err := config.readPositionFile()
 	requireNoError(t, err)
-	s := &standby{config: &config, file: file, position: file.stored, attemptedTermIDs: map[int64]bool{}}
+	s := &standby{config: &config, file: file, position: file.stored, attemptedTerms: map[int64]*term{}}
 	begun, err := s.poll(t.Context())
 	s.session.close()
 	if begun != nil || err != nil {
@@ -77,6 +77,23 @@ func TestTimelineWithoutItsLastHolderIsALoss(t *testing.T) {
 			requireLossTerm(t, acquireStore(t, other), s.term.number)
 		})
 	}
+}
+
+// The replica has all of the first holder's term, and nothing of the next one.
+func TestHolderThatMayHaveMissedATermVerifiesNoTimeline(t *testing.T) {
+	server, config := createStore(t)
+	config.Lease = MinLease
+	first := acquireStore(t, config)
+	requireNoError(t, first.Close())
+	replica := server.StartReplica(false)
+	replica.Crash()
+	second := acquireStore(t, buildConfig(t, server.GetURL()))
+	requireNoError(t, errors.Join(putValue(second, "part-a", "1"), second.Close()))
+	server.Crash()
+	replica.Start()
+	replica.Promote()
+	config.URL = replica.GetURL()
+	requireLossTerm(t, acquireStore(t, config), first.term.number)
 }
 
 func TestPromotionOfALaggingReplicaIsOneLoss(t *testing.T) {

@@ -33,6 +33,8 @@ type Store struct {
 	cancelLease  context.CancelFunc
 	leaseExpiry  atomic.Pointer[time.Time]
 	positionFile *positionFile
+	// verifierID is that of the position, as of the last renewal.
+	verifierID atomic.Int64
 
 	readers *pgxpool.Pool
 	cache   *cache
@@ -54,6 +56,7 @@ func openStore(config *Config, file *positionFile, leaseSession *session, begun 
 	s.context, s.cancel = context.WithCancelCause(context.Background())
 	s.leaseContext, s.cancelLease = context.WithCancel(context.Background())
 	s.leaseExpiry.Store(new(begun.startTime.Add(config.Lease)))
+	s.verifierID.Store(begun.verifierID)
 	base := newVersion(begun.checkpointCount)
 	s.head.Store(&snapshot{commitCount: begun.commitCount, sequence: begun.sequence, base: base})
 	s.log = logBuffer{changes: newChangeSet(), checkpointSize: defaultCheckpointSize}

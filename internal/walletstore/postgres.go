@@ -55,7 +55,7 @@ func (c *Config) checkPostgres() error {
 // buildPostgresConfig completes c.Postgres for the host of key.
 func (c *Config) buildPostgresConfig(key Key) pgstore.Config {
 	config := *c.Postgres
-	config.FS, config.PositionPath = c.FS, c.getPath(PositionFileName)
+	config.FS, config.PositionPath, config.IsMoved = c.FS, c.getPath(PositionFileName), c.IsMoved
 	config.KeyCheck = deriveKey(&key.Seed, "lodestone database key check")
 	return config
 }

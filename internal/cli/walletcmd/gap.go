@@ -37,8 +37,12 @@ type gapOwner interface {
 
 // changeAndPrintGap opens the wallet or host of --dir, calls change unless it is nil, and prints the gap.
 func changeAndPrintGap(command *cobra.Command, isMoved bool, change func(gapOwner) error) error {
+	database, err := readDatabaseFlags(command)
+	if err != nil {
+		return err
+	}
 	open := func(ctx context.Context, directory string, options wallet.Options) (gapOwner, error) {
-		options.IsMoved = isMoved
+		options.IsMoved, options.Database = isMoved, database
 		if isHost(command) {
 			return wallet.OpenHost(ctx, directory, options)
 		}
@@ -115,7 +119,10 @@ func newConfirmMoveCommand() *cobra.Command {
 		Use:   "confirm-move",
 		Short: "Use a directory that was moved on purpose",
 		Long: `State that this copy of a wallet or host directory is the newest one, and that no other will be
-used. Otherwise a copy has a gap, and its coins must be rotated before they can be sent. It asks no server.`,
+used. Otherwise a copy has a gap, and its coins must be rotated before they can be sent. It asks no server.
+
+With --database, state that no daemon has served the host since that of --dir was stopped. Run it after
+an upgrade or a move of PostgreSQL, before any daemon starts.`,
 		Example: "  lodestone wallet confirm-move --dir /mnt/new/payer",
 		Args:    cobra.NoArgs,
 		RunE: mapErrors(func(command *cobra.Command, _ []string) error {
@@ -126,6 +133,7 @@ used. Otherwise a copy has a gap, and its coins must be rotated before they can 
 			return changeAndPrintGap(command, true, gapOwner.ConfirmMove)
 		}),
 	}
+	addDatabaseFlags(command)
 	cli.AddConfirmationFlag(command)
 	return command
 }
