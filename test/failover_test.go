@@ -417,6 +417,8 @@ func TestMoveToDatabaseIsSafeToKill(t *testing.T) {
 	f.runCommand(cli.ExitOK, h.buildMoveArguments()...)
 	f.runCommand(cli.ExitOK, h.buildMoveArguments()...)
 	f.runCommand(cli.ExitUsage, "wallet", "balance", "--dir", h.directory)
+	requireNoError(t, os.Remove(filepath.Join(h.directory, "wallet.db")))
+	f.runCommand(cli.ExitUsage, h.buildMoveArguments()...) // It reports no damage.
 
 	passphrasePath := filepath.Join(t.TempDir(), "passphrase")
 	requireNoError(t, os.WriteFile(passphrasePath, []byte("new passphrase"), 0o600))

@@ -80,7 +80,7 @@ func CheckURL(text string) error {
 
 func parseURL(text string) (*pgxpool.Config, error) {
 	unescaped, err := url.PathUnescape(text)
-	if passwordPattern.MatchString(text) || strings.Contains(strings.ToLower(unescaped), "password=") {
+	if passwordPattern.MatchString(text) || passwordPattern.MatchString(unescaped) {
 		return nil, fmt.Errorf("%w: the URL contains a password, expected that in a file or the environment", ErrConfig)
 	}
 	if err != nil || !urlPattern.MatchString(text) {

@@ -16,6 +16,7 @@ func TestURLWithAPasswordIsRefusedWithoutQuotingIt(t *testing.T) {
 		"postgresql://127.0.0.1/name?password=hunter2", "postgres://127.0.0.1/name?pass%77ord=hunter2",
 		"postgres://127.0.0.1/name?sslpassword=hunter2", "host=127.0.0.1 password = hunter2", "hunter2",
 		"postgres://127.0.0.1/name?pass%77ord=hunter2&a=%zz", "postgres://user:hunter2", "",
+		"postgres://user%3Ahunter2@127.0.0.1/name",
 	} {
 		if err := CheckURL(url); !errors.Is(err, ErrConfig) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("CheckURL(%q) = %v, expected ErrConfig without the password", url, err)

@@ -43,7 +43,10 @@ func MoveToPostgres(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := d.openTree(ctx); err != nil {
+	err = d.openTree(ctx)
+	if errors.Is(err, ErrCorrupt) && config.hasPositionFile() {
+		return config.describeMove() // The move is finished, and the file may be deleted.
+	} else if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
