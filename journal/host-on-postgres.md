@@ -80,7 +80,7 @@ The committing connections therefore refuse to dial a second time. An operator's
 
 A commit count alone is not enough, because a database that has lost commits soon passes the old count again. Each term therefore has a random ID and its own row, and a position names both.
 
-A standby's position is up to 50 ms old, so it cannot show that a promoted replica is complete. Only the last holder can.
+A standby's position is up to 50 ms old, so it cannot show that a promoted replica is complete. Only the last holder can. [A later check](failover-check.md) narrowed when it can.
 If that one is lost together with the primary, the host begins a gap even after a synchronous failover. Trusting `synchronous_standby_names` was rejected: it does not show which replica was promoted.
 
 The tokens are resumed by a call of their own. Acknowledging the gap can take days, since every older request must be settled first.
