@@ -123,3 +123,30 @@ It read every line against the pitfalls: no AN, ticket key or reply key at a rel
 The targets are 10 s without relays and 6 s with them. On one machine relays only add processes to the same cores.
 The smallest fleet that answers it has 25 four-core servers, those 180 machines and 50 two-core relays, with an MTU of 1,500.
 The prediction is a small gain at best, since the restored server's cores are the limit, and each relay adds a link to it.
+
+**The answer: no gain, and longer tails.** [The operator's page](../docs/relays.md#performance) has the table and the plot. Commit cf78631c ran six times on the same VMs, in the order 1, 0 and 2 relays
+with server 7 restored, and then 2, 0 and 1 with server 6. The target changed because server 7's host withheld much of its time. Each run had 55 s of load, a restore at 20 s, and no final audit.
+
+| With server 6 restored | No relay | 1 | 2 |
+|---|---|---|---|
+| 99% healed, s | 13.3 | 14.4 | 14.2 |
+| The target serves, s | 5.3 | 5.0 | 5.3 |
+| Its busy cores in the bulk, of which user time | 3.1, 1.4 | 3.1, 1.5 | 3.1, 1.5 |
+| The coins in its queue, median | 107,000 | 111,000 | 117,000 |
+| Its polls a second, quiet and in the bulk | 6,700, 3,200 | 3,400, 1,700 | 3,400, 1,200 |
+| Its busy cores before the fault | 1.7 | 1.7 | 1.9 |
+| The median other server's busy cores in the storm | 2.2 | 1.9 | 1.9 |
+
+**The bottleneck is the target.** It had a median of over 100,000 coins queued, and was about 14% idle. With two relays the wallets sealed 439,000 fixes a second, and the relays held 1.95 million coins after 5 s.
+They then waited for a target that installed 200,000 to 310,000 a second. The polls that it no longer gets saved nothing visible; the further links probably cost as much.
+In the one run with a complete breakdown, the storm took 18.5 core-seconds of the target, which had 1.9 spare cores. That is 9.6 s, so no number of relays reaches 6 s on these VMs.
+
+| Why the last coins were late | What the samples show |
+|---|---|
+| 45.3 s and 37.2 s | One wallet machine in each run had no idle time, with a quarter to a half of it withheld, and lagged by 41 and 12 s. The other 179 had finished by 16.1 and 15.0 s. A referred wallet sends more polls, and two relays push faster, so relays may have contributed. |
+| 20.9 s | Not traced. The relays still had 6,000 waiting wallets at 18 s, and no late wallet machine lagged. |
+| 74.0 s | The target's host withheld over half of its time. Its queueing stayed above the limit with almost no fixes, so its allowance fell to the floor and it installed under 2,000 coins a second for seconds on end. The tickets of 1.2 million held coins then expired. That regulator is the same without relays, but they had collected those tickets early. |
+
+Runs with relays also had 10,000 to 18,000 other fractures, against 4 and 2,602 without. That was not traced.
+
+**Wrong guess: the packet model's fourfold gain.** The model had no computation, and so no target. Relays raise the rate at which fixes are collected, which would matter with a faster target or several at once. Neither was measured.
