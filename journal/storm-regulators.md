@@ -45,6 +45,22 @@ The pacers reached 13,000 a second in 2 s, the relays' holds stayed full, and th
 | Throttle to the floor, and take the remaining delay as a new baseline | Rejected on paper. Each probe costs about 1.5 s, and a real overload looks the same at first. |
 | A higher floor | Rejected. A target that installs 5,000 coins a second needs the low one. |
 
+## A target that payments alone saturate
+
+On a cluster, a target with 54% of its time withheld [healed in 74 s](separate-relays.md#on-separate-machines). Its queue stood above the limit without any fixes, so the allowance stayed at its floor.
+Virtual time shows the same with 30,000 wallets: such a target misses ballots faster than the floor repairs them.
+
+The target now learns the queue that remains near the floor, and its limit includes twice that queue. Nothing changes for a target whose allowance never falls so far.
+That is the option which the table above rejects on paper. The probe does cost a second, but the alternative was no heal at all, and in an overload of the whole fleet the pacers still yield.
+
+| Time withheld from the target | Before | After |
+|---|---|---|
+| 68% | 99% in 19.4 s, and 194 coins left after 30 s | 99% in 10.4 s, and all in 11.7 s |
+| 75% | 6,028 coins left after 30 s | 99% in 20.7 s, and 20 coins left after 30 s |
+
+Payments had a p99 of 60 ms before and 76 after in the first row, and 1.4 s both times in the second, which was not traced. It has not run on a cluster.
+A floor at a fraction of the best install rate was rejected on paper, because a target that is saturated from the start never shows a good rate.
+
 ## Polls
 
 On the cluster each server got 10,000 polls a second in the storm, against 6,400, and the target up to 20,000. A datagram costs it as much as eight fixes.

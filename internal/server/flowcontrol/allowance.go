@@ -17,6 +17,10 @@ const (
 	// maxAllowance bounds the coins of all relays' unanswered fixes, apart from the least share of each. So does
 	// maxInstallRate times a cycle, since on a short path more would only lengthen the target's queue.
 	maxAllowance, maxInstallRate = 1 << 18, 5 * ExpectedInstallRate
+	// Below negligibleFactor of the first allowance, repairs cause no queue. One that remains is averaged over
+	// backgroundTimeConstant, up to maxBackgroundRatio of its limit.
+	negligibleFactor, maxBackgroundRatio = 4 * minFactor, 16
+	backgroundTimeConstant               = 500 * time.Millisecond
 )
 
 // Allowance is how many coins a target lets its relays have in unanswered fixes. A fix is answered
@@ -25,6 +29,8 @@ type Allowance struct {
 	installedCount atomic.Int64
 	regulator      regulator
 	updatedAt      time.Duration
+	// backgroundRatio is the Load.OwnRatio that this server has without repairs.
+	backgroundRatio float64
 }
 
 // NewAllowance returns the initial Allowance.
@@ -44,13 +50,14 @@ func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.
 	}
 	isLimiting := heldCount > total
 	cycles := 2 * float64(a.installedCount.Load()) / total
-	if load.OwnRatio > 1 {
+	ratio := a.discountBackground(load.OwnRatio, now)
+	if ratio > 1 {
 		// A small allowance is used many times before the queueing shows its effect.
 		cycles = min(cycles, float64(now-a.updatedAt)/float64(load.GetCycle()+queueBuildTime))
 	}
 	a.updatedAt = now
-	if total < limit || load.OwnRatio > 1 || !isLimiting {
-		a.regulator.update(load.OwnRatio, cycles, isLimiting, now)
+	if total < limit || ratio > 1 || !isLimiting {
+		a.regulator.update(ratio, cycles, isLimiting, now)
 	}
 	a.installedCount.Store(0)
 	for relay := range relays.Members() {
@@ -58,4 +65,18 @@ func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.
 		shares[relay] = max(uint32(share*total), 1)
 	}
 	return shares, a.regulator.isActive(now)
+}
+
+// discountBackground returns ownRatio for a limit that includes twice the queue without repairs. A server that payments
+// alone saturate thus still heals. It would otherwise miss ballots faster than its smallest allowance repairs them.
+func (a *Allowance) discountBackground(ownRatio float64, now time.Duration) float64 {
+	elapsed := float64(now - a.updatedAt)
+	if ownRatio < a.backgroundRatio {
+		a.backgroundRatio += min(elapsed/float64(quietTimeConstant), 1) * (ownRatio - a.backgroundRatio)
+	} else if a.regulator.factor < negligibleFactor {
+		weight := min(elapsed/float64(backgroundTimeConstant), 1)
+		a.backgroundRatio += weight * (min(ownRatio, maxBackgroundRatio) - a.backgroundRatio)
+	}
+	//safeguard:replace saturated-target-heals a.backgroundRatio => 0
+	return ownRatio / (1 + 2*a.backgroundRatio)
 }

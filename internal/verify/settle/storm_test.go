@@ -35,7 +35,7 @@ type storm struct {
 }
 
 // newStorm returns a storm at the moment of its restore.
-func newStorm(t *testing.T) *storm {
+func newStorm(t *testing.T, walletCount int) *storm {
 	o := overload{
 		Workload: &workload.Workload{
 			Seed:    *firstSeed,
@@ -45,7 +45,7 @@ func newStorm(t *testing.T) *storm {
 		capacity:   capacity{slowdown: *stormSlowdown, syncTime: time.Millisecond, socketLimit: 6000},
 		loadFactor: stormLoadFactor, loadTime: stormTimeout,
 	}
-	w := newIdleWorld(t, o.Workload, scale{*stormWalletCount, 3}, &o.capacity)
+	w := newIdleWorld(t, o.Workload, scale{walletCount, 3}, &o.capacity)
 	s := &storm{overloadRun: attachOverload(w, o)}
 	for _, owner := range w.wallets {
 		id := coin.ID(len(w.coins))
@@ -148,7 +148,7 @@ func (s *storm) requireHeal(limit time.Duration) stormResult {
 // Without its wallets' backups, this relay once needed 20 s.
 func TestStormDoesNotWaitForAStallingRelay(t *testing.T) {
 	t.Parallel()
-	s := newStorm(t)
+	s := newStorm(t, *stormWalletCount)
 	s.machines[0].withholdTime(0.6)
 	s.requireHeal(5 * time.Second)
 }
@@ -156,7 +156,7 @@ func TestStormDoesNotWaitForAStallingRelay(t *testing.T) {
 // The stalls once shrank the allowance to a few coins.
 func TestStormKeepsAStallingTargetBusy(t *testing.T) {
 	t.Parallel()
-	s := newStorm(t)
+	s := newStorm(t, *stormWalletCount)
 	s.machines[stormTarget].withholdTime(0.5)
 	s.requireHeal(2400 * time.Millisecond)
 }
@@ -164,7 +164,7 @@ func TestStormKeepsAStallingTargetBusy(t *testing.T) {
 func TestStormIsNotThrottledForOneSlowWalletMachine(t *testing.T) {
 	t.Parallel()
 	const machineCount, envelopeCost, bulkLimit = 28, 60 * time.Microsecond, 2 * time.Second
-	s := newStorm(t)
+	s := newStorm(t, *stormWalletCount)
 	machine := &walletMachine{envelopeCost: envelopeCost * time.Duration(*stormSlowdown)}
 	for index := 0; index < len(s.wallets); index += machineCount {
 		s.wallets[index].machine = machine
@@ -172,5 +172,16 @@ func TestStormIsNotThrottledForOneSlowWalletMachine(t *testing.T) {
 	if result := s.requireHeal(5 * time.Second); result.bulkTime > bulkLimit || machine.busyUntil == 0 {
 		t.Errorf("99%% healed in %v beside a machine that was busy until %v, expected at most %v",
 			result.bulkTime, machine.busyUntil, bulkLimit)
+	}
+}
+
+// Payments alone keep a queue at this target, which no smaller allowance removes.
+// The storm is large enough for the allowance to reach its floor.
+func TestStormGetsAShareOfASaturatedTarget(t *testing.T) {
+	t.Parallel()
+	s := newStorm(t, 30_000)
+	s.machines[stormTarget].withholdTime(0.68)
+	if result := s.measureHeal(); result.healTime > 15*time.Second {
+		t.Errorf("healed in %v, expected at most 15 s", result.healTime)
 	}
 }
