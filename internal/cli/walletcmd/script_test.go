@@ -2,6 +2,7 @@ package walletcmd_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -68,7 +69,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": requireExitCode, "save-id": saveID, "servers": controlServers, "repair-until-healthy": repairUntilHealthy,
-			"create-account": createAccount, "sign-proposal": signProposal,
+			"create-account": createAccount, "sign-proposal": signProposal, "close-gap": closeGap,
 		},
 	})
 }
@@ -101,6 +102,19 @@ func repairUntilHealthy(script *testscript.TestScript, _ bool, arguments []strin
 			script.Fatalf("wallet %s is not healthy", arguments[0])
 		}
 	}
+}
+
+// closeGap implements "close-gap DIRECTORY". It rotates the restored coins and acknowledges the gap,
+// so that neither is the reason why a later send is refused.
+func closeGap(script *testscript.TestScript, _ bool, arguments []string) {
+	directory := arguments[0]
+	script.Check(script.Exec("lodestone", "wallet", "rotate", "--restored", "--yes", "--dir", directory))
+	script.Check(script.Exec("lodestone", "wallet", "gap", "--json", "--dir", directory))
+	var gap struct {
+		RestoreID string `json:"restore_id"`
+	}
+	script.Check(json.Unmarshal([]byte(script.ReadFile("stdout")), &gap))
+	script.Check(script.Exec("lodestone", "wallet", "acknowledge-gap", gap.RestoreID, "--yes", "--dir", directory))
 }
 
 // createAccount implements "create-account HOST_DIRECTORY ID COIN_COUNT".
