@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. It describes the code as it was then, so [the manual](../README.md#documentation) has today's rules and figures.
-[Open bugs](open-bugs.md) says why each known issue stays. [bugs/](bugs) has a file for each bug that was traced, most of them named after its case in `test/cases`.
+[Open bugs](open-bugs.md) says why each known issue stays. [bugs/](bugs) has a file for each bug that was traced, most of them named after its case in `test/cases`, or its script in `internal/cli/walletcmd/testdata`.
 
 To understand the main job, start with [where the time of the full storm goes](time-breakdown.md).
 
