@@ -32,6 +32,18 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 
 [Disks of a memory clone](bugs/cloned-rehearsal-disks-overwrite-coins.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
 
+### Change from two copies
+
+`TestCopyWithoutAGapPaysChangeAgainAfterALostBallot` is its expected failure. Two copies without a gap vote for one record under one key, so neither can prove that it made that record.
+The servers' hint shows an earlier copy, but only in the reply to a first ballot. A `send` of such a copy pays twice as well, and that has no fix. For change there are candidates, and each has a cost.
+
+| Candidate | What it leaves |
+|---|---|
+| A random memo for a `receive` that can pay back | It is exact, but no restored wallet could report such a payment under its key. That would harm every merchant who restores correctly. |
+| 8 random bits in the memo's nonce | One repeat in 256 still pays twice. A restored wallet would take one key in a million for the lost one, in place of one in 268 million, and a payer can try keys. |
+| A check of the coins before the first ballot | One more round trip for every such `receive`. Concurrent copies still both pay. |
+| A longer memo | It is exact, and changes the tag in every table, vote and wallet. |
+
 ## Delays and leads without a test
 
 - By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -75,7 +76,8 @@ func TestRepaymentSurvivesACrashAtEveryCommit(t *testing.T) {
 
 // repeatInEarlierState presents an overpayment to wallet A, and then to an earlier state of A that has
 // minted a coin for other change. That state runs beside A if isTwin, and has then searched before the payment.
-func repeatInEarlierState(app *application, isTwin, isAcknowledged, hasSearched bool) {
+// The network loses the requests of the repeat for lossTime.
+func repeatInEarlierState(app *application, isTwin, isAcknowledged, hasSearched bool, lossTime time.Duration) {
 	o, a := sendOverpayment(app), app.wallets[walletA]
 	earlier := a
 	if isTwin {
@@ -99,8 +101,25 @@ func repeatInEarlierState(app *application, isTwin, isAcknowledged, hasSearched 
 	mint := operation.Request{Kind: operation.KindMint, Count: 1}
 	earlier.runRequest(mint, func(_ operation.Result, err error) { app.checker.checkError(err) })
 	app.world.runFor(time.Second)
+	servers := app.world.layout.Size.All()
+	if lossTime > 0 {
+		app.world.execute(new(drop(kindWalletRequest, servers, servers)))
+	}
 	app.presentPayment(o, earlier, priceMode)
+	if lossTime > 0 {
+		app.world.executeAll([]Step{wait(lossTime), healNetwork()})
+	}
 	app.world.runFor(time.Second)
+}
+
+// This is an expected failure: the servers' hint of a copy's transfer counts only in a reply to the first ballot.
+func TestCopyWithoutAGapPaysChangeAgainAfterALostBallot(t *testing.T) {
+	result, _ := runApplication(1, nil, valueTable, func(app *application, _ *generator) {
+		repeatInEarlierState(app, true, true, false, 50*time.Millisecond)
+	})
+	if result.Err == nil || !strings.Contains(result.Err.Error(), "paid back both") {
+		t.Errorf("error is %v, expected a second change; if that is fixed, remove the known issue", result.Err)
+	}
 }
 
 func TestForgottenReceivePaysNoSecondChange(t *testing.T) {
@@ -114,7 +133,7 @@ func TestForgottenReceivePaysNoSecondChange(t *testing.T) {
 		"receive after the search": {true, true, false, countWithheldRepayment},
 	} {
 		result, counts := runApplication(1, nil, valueTable, func(app *application, _ *generator) {
-			repeatInEarlierState(app, test.isTwin, test.isAcknowledged, test.hasSearched)
+			repeatInEarlierState(app, test.isTwin, test.isAcknowledged, test.hasSearched, 0)
 		})
 		if result.Err != nil || counts[countChange] == 0 || counts[test.expectedCount] == 0 {
 			t.Errorf("%s: error is %v with the counts %v, expected none, and change and %q", name, result.Err, counts,
