@@ -109,3 +109,25 @@ func TestRequestsTimeOutSeparatelyAndAcceptLateReplies(t *testing.T) {
 		t.Error("a closed request is still in the table")
 	}
 }
+
+func TestWindowDoublesAfterCongestionOnlyWithHeadroom(t *testing.T) {
+	window := NewWindow(2, 64, 256)
+	window.Acquire(64)
+	window.Release(32, true, 0, time.Second)
+	window.ReleaseWithHeadroom(32, 0)
+	if size := window.GetSize(); size != 32 {
+		t.Fatalf("the size is %d after work from before the congestion, expected 32", size)
+	}
+	window.Acquire(32)
+	window.ReleaseWithHeadroom(32, time.Second)
+	if size := window.GetSize(); size != 64 {
+		t.Fatalf("the size is %d after a round trip with headroom, expected 64", size)
+	}
+	window.Acquire(64)
+	for range 64 {
+		window.Release(1, false, 2*time.Second, 3*time.Second)
+	}
+	if size := window.GetSize(); size != 72 {
+		t.Errorf("the size is %d after a round trip without headroom, expected 72", size)
+	}
+}

@@ -51,17 +51,30 @@ func (w *Window) Cancel(amount int) {
 // Release releases amount, which was in flight from sentAt to now. isCongested
 // means that it timed out, was refused as busy, or met more queueing than the caller allows.
 func (w *Window) Release(amount int, isCongested bool, sentAt, now time.Duration) {
-	switch {
-	case sentAt < w.reducedAt:
-	case isCongested:
+	if isCongested && sentAt >= w.reducedAt {
 		w.size = max(min(w.size, float64(w.peakInFlight))/2, float64(w.minSize))
 		w.wasCongested, w.reducedAt = true, now
-	case 2*w.peakInFlight < w.GetSize():
-		// Nothing has tested the current size.
-	case !w.wasCongested:
-		w.size = min(w.size+float64(amount), float64(w.maxSize))
-	default:
-		w.size = min(w.size+float64(amount)*min(max(1.0/slowGrowthDivisor, float64(amount)/w.size), 1), float64(w.maxSize))
+	} else {
+		w.increaseSize(amount, !w.wasCongested, sentAt)
 	}
 	w.Cancel(amount)
+}
+
+// ReleaseWithHeadroom releases amount, which was sent at sentAt and met less than half of the queueing that the caller
+// allows. Twice the size would not be congested either, so the size doubles with each round trip as at the start.
+func (w *Window) ReleaseWithHeadroom(amount int, sentAt time.Duration) {
+	w.increaseSize(amount, true, sentAt)
+	w.Cancel(amount)
+}
+
+func (w *Window) increaseSize(amount int, isDoubling bool, sentAt time.Duration) {
+	switch {
+	case sentAt < w.reducedAt || 2*w.peakInFlight < w.GetSize():
+		// Nothing has tested the current size.
+	case isDoubling:
+		w.size = min(w.size+float64(amount), float64(w.maxSize))
+	default:
+		share := min(max(1.0/slowGrowthDivisor, float64(amount)/w.size), 1)
+		w.size = min(w.size+float64(amount)*share, float64(w.maxSize))
+	}
 }

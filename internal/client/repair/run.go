@@ -231,8 +231,14 @@ func (r *run) leaveWindow(p *part, preemptedTime time.Duration) {
 	}
 	p.isOpen = false
 	now, host := r.rpc.Engine.Now(), r.target.scheduler.getHost()
-	isLate := now-p.request.SentAt >= maxPartDelay+2*r.rpc.GetMinRoundTrip()
-	r.window.Release(1, isLate || host != nil && host.isCongested(), p.request.SentAt, now)
+	queueing := now - p.request.SentAt - 2*r.rpc.GetMinRoundTrip()
+	// Parts are also late behind a relay's queue or a stall, after which the window must grow as fast as at the start.
+	// A host's window also protects its payments, whose delay is not part of queueing.
+	if host == nil && queueing < maxPartDelay/2 {
+		r.window.ReleaseWithHeadroom(1, p.request.SentAt)
+	} else {
+		r.window.Release(1, queueing >= maxPartDelay || host != nil && host.isCongested(), p.request.SentAt, now)
+	}
 	// The host's payments wait for the same cores, and even a single worker may take all that they leave.
 	if host != nil && host.hasRecentPayment() {
 		r.pauseParts(preemptedTime)
