@@ -17,11 +17,11 @@ The hosts withheld 3% of the restored server's CPU time, a median of 12% of a se
 | 0 to 3.9 | The target loads 12.3 GB, and compares 45% of it. | Its disk, at 3.4 GB/s. |
 | To 7.4 | It compares the rest, installs 700,000 coins, and serves. Relays hold 2.4 million. | Not found: [see below](#the-comparison). |
 | To 12 | It installs 700,000 to 800,000 coins a second, until 91% are healed. | Not traced. It was half idle, and its allowance was at its ceiling of 262,144. |
-| To 21.2 | The last 380,000 coins, at a falling rate. | Single wallets, probably: every queue of the servers was nearly empty. |
+| To 21.2 | The last 380,000 coins, at a falling rate. | [Single wallets](#one-large-wallet), probably: every queue of the servers was nearly empty. |
 
 **The tail breaks first.** The machine with the largest payee, which has about 170,000 fractured coins by the workload's weights, had healed half of its coins after 14.3 s, and all after 18.4 s.
 It was not saturated, and neither were its relays' pacers. That is 15,000 to 20,000 coins a second for one wallet at a round trip of 40 to 80 ms. The last machine had 69% of its time withheld.
-The wakes probably miss their target because no coin counts as healed before the target serves; they were not split by time.
+The wakes probably miss their target because [their measure includes the outage](#waking-wallets).
 
 | Payments | Quiet | During the heal |
 |---|---|---|
@@ -43,6 +43,54 @@ A server took 15.0 GB of memory and 12.9 GB of disk. A whole fleet started in 31
 
 So 12 s is within reach of these machines, and the run took five times its limit. On a volume of 300 MiB/s the load alone would take 39 s.
 The restored process reused the memory of the killed one. On the development machine, whose host must first fault such pages in, the same table took 11 core-seconds of page faults.
+
+## One large wallet
+
+**No constant bounds it.** At a round trip of 40 to 80 ms with 0.5% loss, real processes on 14 cores healed 205,000 coins of a few merchants in 2.65 s, of which the bulk took 0.9 s.
+
+**One late part did.** A part whose tickets take over 1 s halves the wallet's window, which then grew by only an eighth in each round trip for the rest of the run.
+The window exists for the wallet's link, but a relay's queue or a stall makes parts late too. In `growth`, over a tenth of the sampled requests waited 1.7 s or more for tickets.
+The largest payee needed 7 s for its first half and 2.6 s for the next 40%, which fits that slow growth. Its window was not logged, so this is an inference.
+
+The window now doubles in every round trip whose parts meet less than half of the allowed queueing. A host's window is unchanged, because it also protects the host's payments.
+Each row is one run in virtual time, with 170,000 coins in one wallet, 20,000 small wallets, payments on 30% of each server's core, and a round trip of 40 to 80 ms with 0.5% loss.
+
+| The large wallet | From the reboot until 99% and all are healed, s | Payments' p99, ms |
+|---|---|---|
+| No part is late | 2.5, 3.5 | 92 |
+| It stalls for 1.2 s after its first requests | 5.5, 6.5 | 78 |
+| **The same stall, with the doubling** | **3.5, 4.25** | 89 |
+
+The p99 covers each run until its heal, so the slow run dilutes it. `growth` has not run with this change.
+
+**Wrong guess: that loss halves the window.** The benchmark also drops messages on TCP, but a repeated request took 0.64 s, which is not late.
+
+**Left alone:**
+
+- The last 1% takes 0.75 to 1 s, probably in the timeouts of those dropped messages.
+- A run does not replace a relay that it has left. In an overloaded fleet one went from four relays to one.
+- No run lost TCP segments. On paper, 0.5% loss at 60 ms limits each of the four connections to about 420 kB/s.
+
+## Waking wallets
+
+**They do not wait behind the standing repairs.** `wake_to_heal_p99_seconds` includes two other waits. Each row is one run on real processes with 7 cores, and the first has 14.
+
+| Workload | p99, s | Cause | Without that cause |
+|---|---|---|---|
+| Half of `phones-tenth`, whose target serves 7.6 s after it stops | 7.25 | The outage | The 1,642 wakes after it: a median of 0.40 s, and a p99 of 0.80 s |
+| Seed 9102: two servers are wiped, and start 3.4 s later | 6.48 | The outage, and the heal on an overloaded machine | At most 0.7 s, from 3 s after they serve |
+| Seed 9105: partitions and restores for 6.4 s | 6.94 | The outage | At most 1.8 s after the last partition |
+| Seed 9109 | 7.89 | The first poll's delay | A p99 of 0.30 s with `--disable-poll-spread` |
+| Seed 9110, with a round trip of 206 ms and 4.5% loss | 9.16 and 9.36 in two runs | That delay | A p99 of 2.60 s with `--disable-poll-spread` |
+
+- **The outage.** The time starts at the wake, even if a server that lacks the coin is down. In the first row, the slowest wake of each of the outage's first six seconds ended within 0.1 s of the others.
+  The target of `growth` served after 7.4 s, so over 1% of the wakes probably could not meet 5 s. That run's wakes were not split by time.
+- **The first poll's delay.** The benchmark's offline wallets draw up to 8 s, as wallets do that share a connection. A suspended wallet, and one with its own connection, poll at once.
+
+The measure is unchanged, since a waking user does wait through an outage.
+
+**Not traced:** a third run of seed 9110 had a p99 of 16.2 s, and settled in 20.4 s against a target of 16.4. Its payments had a p99 of 9.9 s, against 0.7 in the other two.
+It healed in bursts at a low CPU load, so other processes may have taken its cores.
 
 ## The comparison
 
