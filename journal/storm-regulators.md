@@ -60,6 +60,7 @@ That is the option which the table above rejects on paper. The probe does cost a
 
 Payments had a p99 of 60 ms before and 76 after in the first row, and 1.4 s both times in the second, which was not traced. It has not run on a cluster.
 A floor at a fraction of the best install rate was rejected on paper, because a target that is saturated from the start never shows a good rate.
+A later check found that the learned queue [outlasted its cause](late-fixes-check.md#a-target-kept-its-raised-limit).
 
 ## Polls
 

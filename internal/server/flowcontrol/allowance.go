@@ -71,10 +71,13 @@ func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.
 // alone saturate thus still heals. It would otherwise miss ballots faster than its smallest allowance repairs them.
 func (a *Allowance) discountBackground(ownRatio float64, now time.Duration) float64 {
 	elapsed := float64(now - a.updatedAt)
-	if ownRatio < a.backgroundRatio {
+	switch weight := min(elapsed/float64(backgroundTimeConstant), 1); {
+	case a.regulator.factor > 1:
+		// Above the first allowance, repairs fill the raised limit, which would hide that the other queue is gone.
+		a.backgroundRatio *= 1 - weight
+	case ownRatio < a.backgroundRatio:
 		a.backgroundRatio += min(elapsed/float64(quietTimeConstant), 1) * (ownRatio - a.backgroundRatio)
-	} else if a.regulator.factor < negligibleFactor {
-		weight := min(elapsed/float64(backgroundTimeConstant), 1)
+	case a.regulator.factor < negligibleFactor:
 		a.backgroundRatio += weight * (min(ownRatio, maxBackgroundRatio) - a.backgroundRatio)
 	}
 	//safeguard:replace saturated-target-heals a.backgroundRatio => 0

@@ -126,6 +126,27 @@ func TestAllowanceGrowsOnlyWithInstalledCoinsAndShrinksWithQueueing(t *testing.T
 	}
 }
 
+func TestRepairsInheritNoLimitFromAQueueThatHasEnded(t *testing.T) {
+	const installRate, otherQueueing, otherEnd = 100_000, 400 * time.Millisecond, 2 * time.Second
+	links := buildLinks(relay.LinkDelay{Repair: wire.RepairStatus{HeldCoins: 100_000}})
+	allowance := NewAllowance()
+	var queueing time.Duration
+	var highestBackground float64
+	for now := tickInterval; now < 10*time.Second; now += tickInterval {
+		if now < otherEnd {
+			queueing += otherQueueing
+		}
+		shares, _ := allowance.Update(Load{OwnRatio: float64(queueing) / float64(maxOwnQueueing)}, &links, peers, now)
+		allowance.AddInstalled(int(installRate * tickInterval / time.Second))
+		queueing = time.Duration(int(shares[1])*peers.Len()) * time.Second / installRate
+		highestBackground = max(highestBackground, allowance.backgroundRatio)
+	}
+	if highestBackground < 1 || queueing > 2*maxOwnQueueing {
+		t.Errorf("the queueing is %v after a background ratio of %.1f, expected at most %v after at least 1",
+			queueing, highestBackground, 2*maxOwnQueueing)
+	}
+}
+
 func TestWalletTimeoutCoversMostAnswersAndIgnoresRareOutliers(t *testing.T) {
 	const delay = 300 * time.Millisecond
 	var wallets WalletDelay
