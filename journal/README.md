@@ -147,6 +147,7 @@ To understand the main job, start with [where the time of the full storm goes](t
 - [A check of the shorter fix, the store and the relays](fix-and-relay-check.md)
 - [A check of the host's failover](failover-check.md)
 - [A check of amounts, transfers, events and scopes](amounts-and-events-check.md)
+- [A check of the checkers' own fixes](late-fixes-check.md)
 - [Review of changed checks](loosened-checks.md)
 - [Tests that missed their subject](ineffective-tests.md)
 - [Leads in the runbook's upgrade, move and signatures](runbook-leads.md)

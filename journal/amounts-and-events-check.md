@@ -17,6 +17,7 @@ A model that wrote none of the code read these features, and ran them against th
 **The hint is not a proof.** Two copies at the same moment, or retransmitted ballots, hide it, and both copies then pay. The servers hold one record for both, so only a memo for each copy could tell them apart,
 and then a lost copy's transfer would no longer be reported under its key. Duplicated ballots could set the hint falsely, which withholds change and says so.
 That happened in none of 23,000 seeds of `TestValueIsConservedAndEachRepaymentIsPaidOnce`, whose networks duplicate up to 30% of the messages.
+The wallet's own transport did set it, as [a later check](late-fixes-check.md) found.
 
 ## What held
 

@@ -104,7 +104,14 @@ func closeTransports(transports ...*transport.Client) error {
 
 // BuildConfig returns the configuration, without Host and Observer, of a new run of the wallet with id and seed.
 func (c *Connection) BuildConfig(id uint32, seed coin.Seed) client.Config {
-	return client.Config{Fleet: c.fleet, Seed: seed, ID: id, GetSlowStreams: c.getSlowStreams, Limiter: &c.Limiter, DisablePollSpread: !c.isShared, SharesDatagrams: c.isShared}
+	return client.Config{
+		Fleet: c.fleet, Seed: seed, ID: id, GetSlowStreams: c.getSlowStreams, HasDuplicated: c.hasDuplicated,
+		Limiter: &c.Limiter, DisablePollSpread: !c.isShared, SharesDatagrams: c.isShared,
+	}
+}
+
+func (c *Connection) hasDuplicated(server coin.ServerIndex, since time.Duration) bool {
+	return c.GetTransport().HasDuplicated(server, c.startTime.Add(since))
 }
 
 func (c *Connection) getSlowStreams() quorum.Set { return c.GetTransport().GetSlowStreams() }

@@ -61,6 +61,9 @@ type Config struct {
 	// GetSlowStreams, if not nil, returns the servers whose silence a slow TCP transfer explains.
 	// While it does, no request to them is retransmitted and no operation times out. It must not block.
 	GetSlowStreams func() quorum.Set
+	// HasDuplicated, if not nil, reports whether Host has sent a packet to server more than once since
+	// that value of Host.Now. It must not block.
+	HasDuplicated func(server coin.ServerIndex, since time.Duration) bool
 	// Limiter, which may be nil, bounds the work of all Clients that share it.
 	Limiter *admission.Limiter
 	// Observer may be nil.

@@ -50,12 +50,12 @@ func (m *Manager) BuildRecreationEntries() []ledger.Entry {
 
 // noteEarlierRecord follows report, of the reply to k, for item. A server that had the item's record and AN before the
 // intent's first ballot got them from a copy of the wallet, under the same key.
-// A ballot that the network or the transport has duplicated looks the same, so the result is only a hint.
+// A ballot that the network has duplicated looks the same, so the result is only a hint.
 func (t *transfer) noteEarlierRecord(item *transferItem, k *rpc.Call, reply *wire.Reply, report *quorum.Report) {
 	pending := item.intent
-	isFirstBallot := pending.isNew && t.passCount == 1 && !k.IsRetransmitted()
+	isFirstBallot := pending.isNew && t.passCount == 1
 	if isFirstBallot && pending.entry.IsMemoDerived && reply.WasSpent &&
-		report.Record == item.Record && report.HasNumber {
+		report.Record == item.Record && report.HasNumber && !t.manager.rpc.MayBeDuplicated(k) {
 		pending.earlierHolders = pending.earlierHolders.With(k.Server)
 		//safeguard:replace found-record-is-repeat = pending => = false && pending
 		pending.wasSaved = pending.earlierHolders.Len() >= t.manager.engine.Size.Quorum() && !item.isAdopted()
