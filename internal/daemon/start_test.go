@@ -80,10 +80,13 @@ type gatedFS struct {
 	vfs.FS
 	suffix string
 	gate   chan struct{}
+	// onGate runs before each wait.
+	onGate func()
 }
 
 func (g gatedFS) OpenReadWrite(path string) (vfs.File, error) {
 	if strings.HasSuffix(path, g.suffix) {
+		g.onGate()
 		<-g.gate
 	}
 	return g.FS.OpenReadWrite(path)
@@ -91,8 +94,6 @@ func (g gatedFS) OpenReadWrite(path string) (vfs.File, error) {
 
 func TestDamageFoundDuringCatchUpRestartsTheRecovery(t *testing.T) {
 	const coinCount, lastSegment = 65536 + 10, "segment-00000001"
-	// With one worker, Open reads no segment ahead, and so returns while the gate is closed.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	options := createFleet(t)
 	var stores []store.Options
 	for index, server := range options {
@@ -109,7 +110,12 @@ func TestDamageFoundDuringCatchUpRestartsTheRecovery(t *testing.T) {
 	}
 	epoch := waitForState(t, options[1], monitor.StateServing).Node.Epoch
 
-	gated := gatedFS{vfs.OS, lastSegment, make(chan struct{})}
+	// With one worker, Open reads no segment ahead, and so returns while the gate is closed.
+	// The limit ends at the gate, since it would leave all 25 servers one thread.
+	threadCount := runtime.GOMAXPROCS(1)
+	restoreThreads := func() { runtime.GOMAXPROCS(threadCount) }
+	defer restoreThreads()
+	gated := gatedFS{vfs.OS, lastSegment, make(chan struct{}), restoreThreads}
 	options[0].FS = gated
 	requireNoError(t, os.Truncate(filepath.Join(options[0].DataDirectory, lastSegment), 100))
 	startServer(t, options[0])
