@@ -38,6 +38,20 @@ The first two columns come from a fluid model, in which another queue of 400 ms 
 A very slow target takes some of its repairs' own queue for that of payments. This does not grow, because learning ends at an eighth of the first allowance.
 In the model, 1,000 coins a second gave 165 ms instead of 21, and 5,000 over a round trip of 150 ms gave 490 ms instead of 74. It is left, since a payment can do without that server.
 
+## Three of 20,000 new seeds did not converge
+
+The simulator ran the seeds 70,000,000 to 70,019,999. None violated safety, and both causes were in the simulator. `TestConvergenceAllowsForDocumentedLimits` fails without either change.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 70,003,294 and 70,012,414 | An owner gave four of five servers a wrong AN, and the fifth lost its own. No repair can then get tickets, which [harms only that owner](../docs/protocol.md). | An AN may stay missing only if a server has the owner's wrong one, and fewer than a quorum have the right one. |
+| 70,018,765 | Two foreign disks met a total power loss, so the servers waited for their operators, as documented. The simulated operator missed one disk, because a snapshot had brought back an earlier foreign one. | It knows every foreign disk of a server. |
+
+## A test depended on timing
+
+`TestEveryCopyReportsAReceiveUnderItsKeyAndNoOther` required the hint, which a retransmitted ballot hides. On one busy core it failed in 1 of 16 runs without the changes above, and also once with them.
+It now takes new wallets until both copies report a repeat, and requires all its other results of each attempt. In virtual time, `TestForgottenReceivePaysNoSecondChange` still requires the hint at once.
+
 ## What held
 
 | Subject | Check |
@@ -46,5 +60,5 @@ In the model, 1,000 coins a second gave 165 ms instead of 21, and 5,000 over a r
 | Keys and accounts that a request would alter | Read. Only `transfer` and `mint --account` send a key to a daemon, and both check it first. |
 | Verifying a timeline, `confirm-move --database` | Read. A database that lacks the directory's position is a loss before the operator's word counts. |
 | A host's classes of accounts | Read. The keys of the three kinds of parts cannot collide, and a third refusal still isolates an account. |
-| Settling before an account closes, the store's chunks | Read. |
+| Settling before an account closes, the store's chunks, the repair window's doubling | Read. |
 | The 21 cases that became CLI scripts | Each was compared with its case, and none lost an assertion. Where a case counted the payee's coins, its script requires the refusal and that no payment is written. A kill before the output replaces SIGPIPE. |

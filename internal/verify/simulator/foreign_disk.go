@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -58,7 +59,7 @@ func (m *machine) restoreForeignDisk(kind copyKind) {
 		m.world.fail(ErrExpectation, "build a foreign disk: %v", err)
 		return
 	}
-	m.foreignID = disks[m.index].history.lineage.Current
+	m.foreignIDs = append(m.foreignIDs, disks[m.index].history.lineage.Current)
 	m.rollBack(&disks[m.index])
 }
 
@@ -68,7 +69,7 @@ func (w *world) replaceAmbiguousDisks() {
 	isResolved := w.runUntil(operatorDelay, func() bool {
 		foreign = 0
 		for _, m := range w.machines {
-			if m.foreignID != 0 && m.history.lineage.Current == m.foreignID {
+			if slices.Contains(m.foreignIDs, m.history.lineage.Current) {
 				foreign = foreign.With(m.index)
 			}
 		}

@@ -93,8 +93,9 @@ type machine struct {
 	history diskHistory
 	// lastServedID is the last incarnation under which the server served, from any disk.
 	lastServedID uint64
-	// foreignID is the current incarnation of the foreign disk that the server was given, or 0.
-	foreignID uint64
+	// foreignIDs holds the current incarnation of each foreign disk that the server was given.
+	// A snapshot can bring back an earlier one.
+	foreignIDs []uint64
 	// writtenPosition is where the server's last write to a log ended, on any disk.
 	writtenPosition uint64
 	// wasRolledBack means that the disk was replaced after the server last began to serve.

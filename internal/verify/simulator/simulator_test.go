@@ -140,3 +140,11 @@ func TestSearchReportsScheduleThatExceedsTimeout(t *testing.T) {
 		t.Fatalf("a blocked schedule gave %v, expected %v", err, ErrTimeout)
 	}
 }
+
+func TestConvergenceAllowsForDocumentedLimits(t *testing.T) {
+	requireSuccess(t, newTrace("owner_with_wrong_numbers_gets_no_repair", 5,
+		collectTickets(allOf5, allOf5), wait(settleTime),
+		presentTickets(allOf5).forged(forgeryWrongNumber), awaitFixResult("pass"), wait(settleTime), wipe(s1)))
+	requireSuccess(t, newTrace("operators_wipe_a_restored_foreign_disk", 9,
+		crash(crashPower, allOf9), restoreForeign(s4|s7), takeSnapshot(s7, 1), restoreClone(s7), restore(s7, 1)))
+}
