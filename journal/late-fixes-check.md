@@ -41,6 +41,7 @@ In the model, 1,000 coins a second gave 165 ms instead of 21, and 5,000 over a r
 ## Three of 20,000 new seeds did not converge
 
 The simulator ran the seeds 70,000,000 to 70,019,999. None violated safety, and both causes were in the simulator. `TestConvergenceAllowsForDocumentedLimits` fails without either change.
+After all changes of this page, the same seeds passed.
 
 | Seeds | Cause | Change |
 |---|---|---|
@@ -62,3 +63,4 @@ It now takes new wallets until both copies report a repeat, and requires all its
 | A host's classes of accounts | Read. The keys of the three kinds of parts cannot collide, and a third refusal still isolates an account. |
 | Settling before an account closes, the store's chunks, the repair window's doubling | Read. |
 | The 21 cases that became CLI scripts | Each was compared with its case, and none lost an assertion. Where a case counted the payee's coins, its script requires the refusal and that no payment is written. A kill before the output replaces SIGPIPE. |
+| `TestDamageFoundDuringCatchUpRestartsTheRecovery`, whose limit of one thread now ends earlier | As strict. The store has taken its number of workers before the limit ends, and no assertion changed. |
