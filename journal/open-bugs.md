@@ -46,6 +46,7 @@ The servers' hint shows an earlier copy, but only in the reply to a first ballot
 
 ## Delays and leads without a test
 
+- A wipe of 60 million coins on four-core servers [ended in a congestion collapse](time-breakdown.md#other-workloads) of the whole fleet. The cause is not traced.
 - By reading: a network that duplicates ballots can make a `receive` [withhold its change](late-fixes-check.md), which it reports.
 - By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.
 - Seen once: a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230. One rerun, since passes free their answered requests, reached 239 MiB, 16 of them the binary's pages.

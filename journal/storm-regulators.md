@@ -104,4 +104,4 @@ One run each, on 14 cores of a machine whose other 18 were busy. These do not co
 | `phones-tenth` | 4.0 s: start-up 2.0, bulk 0.7 and tail 1.4. The tail was not traced. |
 
 **Built, and not merged:** a signal from the queue in front of the target's installer, which no link shows. On a cluster the allowance stayed at its cap of 130,000 coins, three times what the path needs,
-and votes waited up to 47 ms behind bursts of fixes. Only a fluid model has tested it. It is on the branch `pipeline-installer-queue`.
+and votes waited up to 47 ms behind bursts of fixes. A fluid model and [one full storm](time-breakdown.md#a-limit-on-the-installers-queue) have tested it. It is on the branch `pipeline-installer-queue`.

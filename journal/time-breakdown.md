@@ -6,135 +6,163 @@ Which machines and which waits make up the heal time of `storm-full`, and why ar
 wallets share cores and a loopback network, and the table of 60 million coins does not fit 25 times. The smallest fleet that answers
 it is the job's own: 25 four-core servers and 28 four-core wallet machines, with an MTU of 1,500.
 
-The repair pipeline, the catch-up and the peer links have been rebuilt since commit fb49450, whose heal the restored server's cores limited.
-Does the heal now meet its target of 6 s, and which resource limits it?
-
-Open, for the same fleet: is today's code slower than 4fc1787 on the same VMs, once the heal is timed by the restored server's installs?
-Which packets and system calls make up that server's quiet load?
+Does the heal meet its target of 6 s, and which resource limits it? Is today's code slower than 4fc1787 on the same VMs, as [earlier runs](#earlier-runs) suggested?
 
 ## Answer
 
-**The target of 6 s is missed, and the restored server's cores are still the limit.** The benchmark reported 28.1, 39.8 and 25.3 s, against a limit of 7.1 s.
-By that server's own counter, it had installed 99% of the fixes after 14.9, 30.2 and 21.5 s. In run 1, [the benchmark saw that 10 s late](#the-benchmarks-own-delay).
+**The target of 6 s is missed, and the restored server's cores are the limit.** Commit a16d3bb healed in 27.7, 14.9 and 12.5 s. Its work on that server needs 8.1 s on four such cores, if none is idle.
+A full wipe on the same fleet [did not finish](#other-workloads).
+On a quieter fleet, [4fc1787 took 12.9 and 14.9 s](#against-4fc1787), and the commits that led to a16d3bb took 10.3 to 21.4 s. That shows no regression of the heal time, and at most a small gain.
+**The restored server's share of payments has regressed:** 4fc1787 answered over 99% in time while it healed, and no later run did.
 
-Commit 11f3a9d ran three restores on one fleet of AMD EPYC VMs ([commands](../docs/benchmark.md#where-the-time-goes)). Run 3 started new processes, and had
-[one changed line](#the-benchmarks-own-delay) in the benchmark. Each run healed 2.4 million coins with 1.4 to 1.5 million fixes, passed every check and the final audit, and failed no payment.
+The three runs were on one fleet of AMD EPYC VMs, with 70 s of load each ([commands](../docs/benchmark.md#where-the-time-goes), [reports](../benchmarks/reports)).
+Each healed 2.4 million coins with 1.4 million fixes, passed every check and the final audit, and failed no payment. No install was refuted.
 Cells list runs 1, 2 and 3. Times count from the start of the restored server, the **target**. The other 24 are **relays**.
 
-A user-space tunnel carries every packet on the VM's own cores, and processors differ by up to a factor of 2. The sampler also read the servers' counters of requests and events.
-Its cost and the profiler's are included, and were not measured.
+A user-space tunnel carries every packet on the VM's own cores, and processors differ by up to a factor of 2. The sampler's cost is included.
 
 | CPU time that the hosts withheld during the heal, % | Median | Highest |
 |---|---|---|
-| The target | 17, 28, 9 | |
-| Relays | 13, 9, 14 | 59, 60, 43 |
-| Wallet machines | 9, 8, 12 | 50, 38, 61 |
-
-[Commit fb49450](#before-the-rebuild) took 17.9 to 21.0 s on other VMs, with a similar share withheld. The two did not run on the same VMs.
-**These runs show no gain from the rebuild, and do not exclude a regression:** each reported time is longer, and the tail grew from at most 1.5 s to between 3.3 and 9.6 s.
+| The target | **39**, 6, 5 | |
+| Relays | 20, 17, 16 | 59, 62, 56 |
+| Wallet machines | 20, 10, 8 | 55, 65, 47 |
 
 ## The table
 
 | | 50% of machines, s | 90%, s | Last, s |
 |---|---|---|---|
-| **Whole job** (limit 7.1 s) | | | **28.1, 39.8, 25.3** |
-| The target has loaded its table | | | 2.7, 4.2, 2.4 |
-| The target serves | | | 3.9, 5.7, 3.3 |
-| A relay has sent 99% of its notices | 11.6, 28.4, 19.0 | 12.6, 30.2, 19.7 | 21.6, 39.7, 20.5 |
-| The target has installed half of the fixes, by its counter | | | 9.9, 22.4, 13.5 |
-| It has installed 99% | | | 14.9, 30.2, 21.5 |
-| A wallet machine is seen to have healed half of its coins | 14.9, 23.0, 13.7 | 15.1, 23.6, 14.1 | 15.3, 24.0, 14.5 |
-| 99% | 24.6, 30.2, 21.4 | 24.9, 30.3, 21.5 | 24.9, 30.3, 23.4 |
-| All | 24.7, 39.6, 21.5 | 27.7, 39.7, 21.6 | 28.1, 39.8, 25.3 |
-| The wallets have all confirmations | | | 43.4, 63.9, 46.1 |
-
-The counter is `fixes_total{result="pass"}`, which also counts repeated fixes. Its total was 2, 7 and 3% above the fractured coins.
+| **Whole job** (limit 8.1 s) | | | **27.7, 14.9, 12.5** |
+| The target has loaded its table | | | 6.9, 3.2, 2.2 |
+| The target serves | | | 12.4, 5.7, 4.4 |
+| A relay has sent 99% of its notices | 23.8, 11.3, 9.2 | 26.3, 14.8, 11.9 | 27.6, 14.8, 12.4 |
+| Half of a wallet machine's coins are installed | 21.1, 9.7, 8.2 | 21.2, 9.7, 8.3 | 21.2, 9.8, 8.3 |
+| 99% | 26.4, 14.7, 12.5 | 26.4, 14.7, 12.5 | 26.6, 14.7, 12.5 |
+| All | 26.6, 14.9, 12.5 | 26.6, 14.9, 12.5 | 27.7, 14.9, 12.5 |
+| The wallets have all confirmations | | | 51.6, 39.8, 37.5 |
 
 | Single requests | Typical (p50), ms | Slowest 1% (p99), ms |
 |---|---|---|
-| Payment before the fault | 10, 10, 12 | 78, 60, 170 |
-| Payment during the heal | 13, 12, 16 | 110, 83, 293 |
-| Request for tickets, where none were pushed | 69, 70, 93 | 1,432, 28,461, 2,088 |
-| Fix, until its result, which may wait for the next poll | 8,141, 19,046, 10,476 | 29,121, 31,881, 24,813 |
+| Payment before the fault | 17, 13, 12 | 135, 155, 112 |
+| Payment during the heal | 30, 24, 22 | 221, 239, 167 |
+| Request for tickets, where none were pushed | 120, 92, 89 | 734, 6,910, 494 |
+| Fix, until its result, which may wait for the next poll | 20,009, 15,339, 14,394 | 37,887, 28,841, 28,171 |
 
-The worst 10 s after the fault had a payment p99 of 134, 174 and 346 ms. That is 1.7, **2.9** and **2.03** times the quiet one, and the target is 2.
-While it healed, the target answered 98, 84 and 94% of payments in time, and misses its target of 99%.
+The worst 10 s after the fault had a payment p99 of 243, 255 and 179 ms. That is 1.8, 1.6 and 1.6 times the quiet one, and the target is 2. The slow machines made the quiet p99 high, which flatters the ratio.
+While it healed, the target answered **74, 93 and 98%** of payments in time, and misses its target of 99%.
 
-Shares of core time in percent, from `/proc` every 250 ms. The bulk ends when the target has installed 99%.
+Shares of core time in percent, from `/proc` every 250 ms. The bulk ends when 99% are installed.
 
 | Phase | Machines | Computing | Sending: system calls | Sending: other programs | Disk wait | Withheld | Idle |
 |---|---|---|---|---|---|---|---|
-| Quiet | Relays | 8, 8, 8 | 10, 10, 11 | 23, 22, 24 | 3, 3, 3 | 19, 22, 15 | 37, 36, 40 |
-| Quiet | Wallets | 7, 8, 7 | 7, 7, 7 | 12, 13, 12 | 2, 2, 2 | 16, 15, 17 | 56, 56, 55 |
-| Start-up | Target | 25, 22, 26 | 16, 15, 15 | 29, 21, 32 | 5, 4, 5 | 10, 26, 7 | **15, 12, 15** |
-| Start-up | Relays | 15, 13, 17 | 13, 11, 12 | 27, 26, 28 | 2, 2, 2 | 17, 17, 13 | 27, 31, 29 |
-| Start-up | Wallets | 19, 16, 20 | 10, 8, 11 | 20, 20, 20 | 1, 2, 1 | 14, 14, 17 | 36, 40, 32 |
-| Bulk | Target | 38, 28, 35 | 10, 10, 10 | 29, 22, 29 | 1, 1, 1 | 8, 26, 8 | **14, 14, 18** |
-| Bulk | Relays | 12, 11, 11 | 12, 11, 11 | 27, 28, 25 | 2, 2, 2 | 16, 14, 18 | 32, 35, 33 |
-| Bulk | Wallets | 17, 16, 17 | 10, 9, 10 | 20, 21, 19 | 1, 1, 2 | 14, 11, 18 | 39, 41, 36 |
+| Quiet | Target | 7, 10, 11 | 8, 11, 9 | 8, 26, 26 | 2, 2, 1 | 62, 12, 3 | 14, 40, 50 |
+| Quiet | Relays | 8, 8, 8 | 8, 9, 9 | 21, 23, 23 | 2, 2, 2 | 25, 20, 19 | 36, 39, 40 |
+| Start-up | Target | 13, 30, 27 | 18, 12, 16 | 10, 33, 33 | 1, 3, 4 | 53, 7, 4 | **5, 16, 16** |
+| Start-up | Relays | 11, 15, 17 | 10, 10, 10 | 23, 25, 27 | 1, 1, 1 | 25, 21, 17 | 30, 28, 28 |
+| Start-up | Wallets | 13, 17, 18 | 10, 9, 9 | 16, 16, 19 | 2, 2, 1 | 22, 21, 14 | 37, 36, 39 |
+| Bulk | Target | 28, 34, 35 | 12, 10, 11 | 21, 31, 32 | 1, 1, 1 | 29, 6, 5 | **10, 19, 17** |
+| Bulk | Relays | 11, 12, 12 | 10, 10, 10 | 23, 24, 25 | 1, 1, 1 | 25, 21, 21 | 31, 31, 30 |
+| Bulk | Wallets | 14, 16, 17 | 11, 8, 9 | 16, 17, 18 | 2, 1, 2 | 25, 19, 18 | 34, 38, 37 |
 
-Computing is the benchmark's user time. Its system calls also include file reads and syncs. Other programs are the rest of the busy time: the tunnel,
-the VM's agent, kernel threads and the sampler. The target's disk was busy for half of the start-up, and 10 to 19% of the bulk.
+Computing is the benchmark's user time. Its system calls also include file reads and syncs. Other programs are the rest of the busy time: the tunnel, the VM's agent, kernel threads and the sampler.
+In the bulk of run 3 the target received 29 MB a second, and sent 21. [Another entry](quiet-load.md) divides the quiet load.
 
 | What was waited for | Measured |
 |---|---|
-| Wallets waited for a notice | About a million at once. From the moment the target served, that number hardly fell for 2, 12 and 4 s. |
-| Relays waited for the target | They held fixes of about 850,000 coins when it began to serve. It had installed only 37,000, 50,000 and 16,000 by then. |
-| The target waited for a core | It had about 100,000 coins queued, and installed 226,000, 143,000 and 132,000 a second. |
-| In run 2, the target also pulled few fixes | From 6 to 18 s, 38% of its time was withheld. It had 8,000 coins queued, installed 57,000 a second, and served 12,000 polls a second, against 4,000 in run 1. Its allowance had probably shrunk, which was not sampled. |
+| Relays waited for the target | They held fixes of about a million coins when it began to serve. It had installed 190,000, 230,000 and 260,000 by then. |
+| The target waited for a core | It had about 100,000 coins queued, and installed about 150,000, 230,000 and 260,000 a second. |
+| Wallets waited for a notice | Over a million at first. A relay stops its notices while its hold is full, so this follows the target too. |
 
 | Why the last were last | Cause |
 |---|---|
-| Run 1 | Not traced: 6 coins healed 3 s after the rest. Just before, about 1,400 notices lapsed at a relay with 58% withheld. |
-| Run 2 | A slower machine with more work: a relay with 61% withheld had 106,000 waiting wallets, twice the median, and sent notices until 39.7 s. About 1,100 coins healed after 33 s. They were not traced to it. |
-| Run 3 | A slower machine: one wallet machine had 59% withheld, lagged by up to 4.2 s, and ended 3.7 s late. |
+| Run 1 | A slower machine. The target had 53% of its time withheld during its start-up. One wallet machine, with 51% withheld, ended 1.1 s after the others. |
+| Runs 2 and 3 | No machine was late: the last 1% took 0.2 and 0.1 s. Relays with 39 to 63% withheld sent their last notices just before the end. |
 
-No fault other than the restore occurred. The heal time leaves out 11,241, 26,550 and 4,285 other fractures, which healed in at most 24, 35 and 20 s.
-Commit fb49450 had at most 79. The benchmark now [counts dropped votes](overload-ends-by-itself.md) among them, and the increase was not traced.
-
-## The benchmark's own delay
-
-In run 1 the target had no queue from 15 s on. The benchmark went on seeing 80,000 coins heal each second, and then 393,000 in the second after 24 s.
-
-A relay defers a fix's result until the wallet's next poll, so the benchmark reads the coins from the target. `InspectFractures` skips those reads while the wallets see more than
-40,000 coins fixed a second. At full size the polls alone deliver twice that, and at a tenth of the size they do not. That rule is the probable cause.
-
-Run 3 removed the rule. The benchmark then saw 99% within 0.1 s of the target's counter, but so it did in run 2, which had the rule.
-The reads also load the target: it spent 13 µs of user time for each fix, against 9 in run 1, with the same share withheld. Sending replies had 19% of its profile, against 8%.
-So the change was not kept. A measure that neither lags nor loads the target would take the install times from the target itself, and leave their verification to the audit.
+No fault other than the restore occurred. The heal time leaves out 104, 0 and 0 other fractures. In runs 1 and 2, the target's log counts 0.4 and 0.8 s less until it serves than the benchmark does, which was not traced.
 
 ## The limit
 
 | Resource | Count | Least time, s |
 |---|---|---|
-| The target's disk | 2.5 GB at 1.8 GB/s, which four direct reads of new files reached after the runs | 1.4 |
-| **The target's cores** | In run 1, 3.5 core-seconds to load and compare, by its profile, and 12.7 of user time above the quiet load for the fixes. Payments and polls take 1.7 of the 4 cores. | **7.1** |
-| The same, as measured: all work above the quiet load, on the cores that were not withheld | 19, 22, 25 core-seconds on 1.9, 1.3, 1.9 cores | 9.8, 16.5, 13.0 |
-| The wallet machines, likewise | 335, 597, 469 on about 64 | 5.1, 9.1, 7.6 |
-| The relays, likewise | 153, 291, 132 on about 41 | 3.8, 6.7, 3.4 |
+| The target's disk | 2.5 GB at 1.8 GB/s, as measured on an earlier fleet | 1.4 |
+| **The target's cores** | All work above the quiet load: 30.0, 17.3 and 16.5 core-seconds, on the 1.5, 1.9 and 2.0 cores that were neither withheld nor taken by that load | 20.3, 8.9, **8.1** |
+| The wallet machines, likewise | 324, 234, 229 on 52 to 61 | 6.2, 4.0, 3.8 |
+| The relays, likewise | 169, 129, 127 on 36 to 39 | 4.7, 3.4, 3.3 |
 
-The limit takes today's computation, 9 µs a fix, and assumes that the load overlaps the installs, that the storm's packets are free, and that no time is withheld.
-**It is above the target of 6 s,** so no scheduling meets that target on these VMs. The measured rows subtract a quiet load that varies with the withheld time, so they are rough.
+The rows subtract a quiet load that varies with the withheld time, so they are rough. **The limit is above the target of 6 s,** so no scheduling meets that target on these VMs.
+The limit also assumes that no core is idle. In practice such a VM stays at [about 3.1 busy cores](quiet-load.md#more-threads-for-the-installs), with any number of threads, and that explains the rest of run 3.
 
-## What follows
+For 6 s, the storm may take 12 core-seconds of the target with no idle core, or about 8 at 3.1 busy ones. A profile of a fix there is flat: its largest parts are the tickets' MACs, the key shares,
+parsing, the install and the sealed reply, each with 5 to 9% of the process's time.
 
-1. **Take other work off the target.** Its quiet load is still 1.7 of its 4 cores, and four fifths of that is system calls and other programs.
-2. **Cut the cost of a fix there.** Even the limit reaches 6 s only at 7 µs. [Tuning cannot gain much](fix-cpu-time.md), so that takes a new construction, or more coins in a fix.
-3. **Move a slow relay's wallets to their backups.** In runs 1 and 2, one relay sent its notices 9 s after nine in ten had finished.
-4. **Trace the target's slow 12 s in run 2,** with its allowance among the metrics.
-5. **Correct the measurement, and then run both commits on the same VMs.** Until then a full-size `heal_seconds` is an upper bound.
+## Against 4fc1787
 
-[Fixes during the catch-up](early-fixes.md) installed at most 2% of the coins before the target served, since it was only 12 to 15% idle then.
-The report's flag again names the wallet processes as the limit. It follows the worst single machine, and the median one was a third idle or more.
+These ran in this order on one other fleet, whose hosts withheld a median of 2 to 7% of a server's time. They had 48 to 70 s of load, and skipped the final audit. No check failed, and no payment.
+`perf` sampled the target in all but the last run and the traced one. 4fc1787 ran its own benchmark, which times a fix by the wallet's result.
 
-## Before the rebuild
+| Commit | What it adds | Serves, s | 99%, s | All, s | Quiet p99, ms | Storm p99, ms | Share, % |
+|---|---|---|---|---|---|---|---|
+| 4fc1787 | | 3.3 | 11.9 | 12.9 | 17 | 75 | 99.9 |
+| d2cff07 | Two datagrams for a fix, early installs | 3.6 | 13.5 | 13.6 | 61 | 82 | 97.4 |
+| 6a27f38 | [Tags in place of Merkle paths](fix-without-paths.md), [a load in place](load-in-place.md) | 3.6 | 14.7 | 21.4 | 70 | 181 | 95.2 |
+| d0b9b8f | [Huge pages](quiet-load.md#page-faults) | 3.2 | 12.4 | 12.5 | 55 | 40 | 96.9 |
+| 3aa5c30 | [New regulators](storm-regulators.md), syncs 2 ms apart | 3.4 | 11.1 | 11.1 | 67 | 82 | 94.3 |
+| 3aa5c30 | The same, with an execution trace | 3.3 | 10.2 | 10.3 | 43 | 56 | 96.7 |
+| 4baebd5 | Installs in a pool; not kept | 3.3 | 11.7 | 14.0 | 67 | 99 | 97.4 |
+| 4fc1787 | | 4.2 | 14.8 | 14.9 | 74 | 62 | 99.1 |
 
-Commit fb49450 healed in 19.0, 21.0 and 17.9 s, and 99% in 18.6, 20.4 and 16.4 s ([reports](../benchmarks/reports)). Its worst payment p99 was 111, 275 and 263 ms, against a quiet 47, 94 and 89.
-The target served after 3.4, 6.4 and 4.5 s, when the relays held about 850,000 coins. In the bulk it was 9 to 11% idle, with 21 to 25% withheld.
-A fix took 8 µs there, which gave a limit of 6.4 s, and the storm took 19, 28 and 25 core-seconds in all.
+The builds also had the measurement below, and some were made just before their commit was rebased. One run of each cannot separate a change's gain from the noise.
 
-That table led to the rebuild: fewer idle packets, a cheaper fix, installs during the load, and two datagrams for a repair.
-The datagrams of a whole run fell from between 67 and 69 million to between 56 and 61. The target's quiet load and its time for a fix did not fall.
+- **These times of the later commits leave out 2,300 to 7,900 coins** that were paid during the catch-up. The benchmark took an early fix's reply for the end of the outage, and counted them as other fractures. The three runs above include them.
+- **The 21.4 s** had two relays with half of their time withheld, and 15,000 polls a second at the target instead of 4,000. Wallets polled again while they awaited a notice. In the three runs above the target had 3,400 at most.
+- **The 14.0 s** ended with the target's own subscribers, whom it notified only once its load had fallen. Their backups now take them.
+- **The later commits' quiet p99 is inflated.** It was about 100 ms in the first ten seconds of the load, and 15 to 50 ms afterwards. The cause was not found.
+- **The missed ballots were not traced to one cause.** The trace shows the target's socket without a datagram for up to 47 ms, and installs come in bursts. Votes probably wait in the tunnel behind bursts of fixes.
+
+## Other workloads
+
+`continents-full` ran once on a16d3bb and the fleet of the three runs, without the final audit. **It healed in 15.3 s, against a target of 10,** and 99% in 11.7 s.
+The target served after 4.9 s, and installed 290,000 coins a second; its cores need 7.4 s. All but two coins had healed by 12.7 s. Those two were not traced.
+The payment p99 was 660 ms against a quiet 330, and the share 98.5%.
+
+**`empty-disk` ended in a congestion collapse,** in its one run on that commit and fleet, with 130 s of load. It was stopped 6.5 minutes after the wiped server's start, and has no report. The figures are from the samples of three servers.
+
+| Seconds from that start | What happened |
+|---|---|
+| 29 | The target served. Until then it installed almost nothing. |
+| 29 to 90 | It installed 190,000 to 260,000 coins a second, 15 million in all. A relay's requests for tickets rose from 12,000 or 16,000 a second to 22,000, while the target received about 500 fixes a second from each. |
+| 90 to 120 | A relay's open repairs grew to hundreds of thousands of coins, and its socket began to drop datagrams. The installs fell to 2,000 a second. Healthy servers began to miss ballots, and later had 5,000 to 13,000 fractured coins. |
+| 120 to 385, without new payments | A relay received about 90,000 packets a second, and dropped 55,000 to 61,000. The target installed 300 to 500 coins a second, and 44.8 million stayed fractured. Some payments still had no outcome at 285 s. |
+
+The cause was not traced. After a wipe all 2 million wallets ask for tickets, and their repeated requests probably keep the relays saturated. The target also refused 3,000 to 9,000 frames a second by its rate limits.
+On [eight-core servers](growth.md) an earlier commit healed the same wipe. No test reproduces the collapse yet.
+
+### A limit on the installer's queue
+
+Commit d51fdf9, on the branch `pipeline-installer-queue`, shrinks the allowance while fixes queue for the installer. On top of a16d3bb it ran `storm-full` once on the same fleet, with 50 s of load and no audit.
+It healed in 13.9 s with 14% of the target's time withheld, at a p99 of 169 ms against 90, and a share of 98.8%. The queue fell to between 15,000 and 67,000 coins after the first three seconds of serving.
+That is the best share of the later commits, but one run does not separate it from run 3. It was not merged.
+
+## The benchmark's own delay
+
+A relay defers a fix's result until the wallet's next poll, so the benchmark used to read the coins from the target. It paused those reads while the wallets saw many results, and so saw one heal 10 s late.
+Without the pause, the reads raised the target's user time from 9 to 13 µs a fix.
+
+The server now reports when it has synced each fix. Such a time only dates a healing that a reply, a read or the audit shows later. A sample of 10,000 reads a second, and the time of the fix's first transmission, can refute it.
+A refutation first failed the run. Overlapping faults can make an honest report look early, so the coin now counts from when it was seen instead.
+
+## Earlier runs
+
+Both commits ran on fleets of their own, with the earlier measurement. They raised the question of a regression.
+
+| Commit | Healed, s | 99%, s | Serves, s | Quiet p99, ms | Storm p99, ms | Limit, s |
+|---|---|---|---|---|---|---|
+| fb49450 | 19.0, 21.0, 17.9 | 18.6, 20.4, 16.4 | 3.4, 6.4, 4.5 | 47, 94, 89 | 111, 275, 263 | 6.4 |
+| 11f3a9d | 28.1, 39.8, 25.3 | 14.9, 30.2, 21.5, by the target's counter | 3.9, 5.7, 3.3 | 78, 60, 170 | 134, 174, 346 | 7.1 |
+
+Those limits count only the target's computation, at 8 and 9 µs a fix. With its packets, the storm took 19 to 28 core-seconds there. The relays held 850,000 coins when it began to serve.
+
+The first row led to a rebuild: fewer idle packets, a cheaper fix, installs during the load, and two datagrams for a repair.
+In the second, one relay sent its notices 9 s after the others in two runs, and in run 2 the target pulled few fixes for 12 s while 38% of its time was withheld. That led to [new regulators](storm-regulators.md).
 
 ## With real hosts
 
