@@ -36,8 +36,12 @@ table ip partition { chain output { type filter hook output priority 0
 }; chain input { type filter hook input priority 0; meta mark 1 drop; }; }
 RULES
 start_in_group 7001 0; wait_for_servers 0; start_time=$SECONDS
-is_healed && abort_case "server 0 counts no fractured coin after its wipe"
-wait_until "$repair_timeout" is_healed && { echo "PASS: all $wallet_count coins were repaired within $((SECONDS - start_time)) s"; exit 0; }
+if wait_until "$repair_timeout" is_healed; then
+	# The fixes can arrive during the catch-up, so only their count shows that the wipe fractured the coins.
+	fix_count=$(curl -s --noproxy '*' "http://$(get_status_address 0)/metrics" | sed -n 's/^lodestone_fixes_total{result="pass"} //p')
+	((${fix_count:-0} >= wallet_count)) || abort_case "server 0 has installed ${fix_count:-0} fixes after its wipe, expected $wallet_count"
+	echo "PASS: all $wallet_count coins were repaired within $((SECONDS - start_time)) s"; exit 0
+fi
 unrepaired_count=$(get_fractured_count)
 if [ -n "${MEASURE_SECONDS:-}" ]; then wait_until "$MEASURE_SECONDS" is_healed; echo "after $((SECONDS - start_time)) s, $(get_fractured_count) coins are fractured"; fi
 fail "$unrepaired_count of $wallet_count coins are fractured after $repair_timeout s, although the host reaches $((25 - silent_count)) servers and $((13 - silent_count)) relays"
