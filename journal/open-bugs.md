@@ -44,9 +44,22 @@ The servers' hint shows an earlier copy, but only in the reply to a first ballot
 | A check of the coins before the first ballot | One more round trip for every such `receive`. Concurrent copies still both pay. |
 | A longer memo | It is exact, and changes the tag in every table, vote and wallet. |
 
+### Congestion collapse after a wipe
+
+A wipe of 60 million coins on four-core servers [ended in a congestion collapse](time-breakdown.md#other-workloads) of the whole fleet.
+`TestWipeUnderManyWalletsEndsInCongestionCollapse` is its expected failure, in virtual time on slowed servers. There 3,000 wallets heal within 15 s, and 6,000 heal a fifth of their coins in 40 s.
+
+A relay's pacer spaces only the notices and the collections. It does not limit what waiting wallets send:
+
+1. A wallet polls again while it awaits its notice. After three or six such polls it asks for tickets without one, however long the relay's queue is.
+2. Notices and requests get equal shares of the credits, but a request for 30 coins costs about two notices. Such wallets so pile up in the queue of requests, where each repeats its request every few seconds or sooner.
+3. Once sockets overflow, polls time out and move to other servers, and requests move to TCP and to other relays. After two silent relays a wallet probes all servers.
+4. That load keeps the pacers at a low rate, so the wallets keep waiting.
+
+The steps are from the code and from the test's request counts. That the cluster's collapse had the same cause is an inference from its similar counters.
+
 ## Delays and leads without a test
 
-- A wipe of 60 million coins on four-core servers [ended in a congestion collapse](time-breakdown.md#other-workloads) of the whole fleet. The cause is not traced.
 - By reading: a network that duplicates ballots can make a `receive` [withhold its change](late-fixes-check.md), which it reports.
 - By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.
 - Seen once: a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230. One rerun, since passes free their answered requests, reached 239 MiB, 16 of them the binary's pages.

@@ -134,7 +134,7 @@ The payment p99 was 660 ms against a quiet 330, and the share 98.5%.
 | 120 to 385, without new payments | A relay received about 90,000 packets a second, and dropped 55,000 to 61,000. The target installed 300 to 500 coins a second, and 44.8 million stayed fractured. Some payments still had no outcome at 285 s. |
 
 The cause was not traced. After a wipe all 2 million wallets ask for tickets, and their repeated requests probably keep the relays saturated. The target also refused 3,000 to 9,000 frames a second by its rate limits.
-On [eight-core servers](growth.md) an earlier commit healed the same wipe. No test reproduces the collapse yet.
+On [eight-core servers](growth.md) an earlier commit healed the same wipe. A test in virtual time [reproduces such a collapse](open-bugs.md#congestion-collapse-after-a-wipe).
 
 ### A limit on the installer's queue
 
