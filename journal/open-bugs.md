@@ -57,6 +57,8 @@ A relay's pacer spaces only the notices and the collections. It does not limit w
 4. That load keeps the pacers at a low rate, so the wallets keep waiting.
 
 The steps are from the code and from the test's request counts. That the cluster's collapse had the same cause is an inference from its similar counters.
+The test's trigger differs. It does not slow the pacer with the servers, so the first notices already overload them, while the cluster healed for a minute first.
+With a pacer slowed a hundredfold, a similar run of 6,000 wallets healed without a collapse. The test therefore shows that retries sustain an overload, but not how the cluster's began.
 
 ## Delays and leads without a test
 
