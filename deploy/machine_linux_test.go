@@ -203,8 +203,8 @@ func TestMountedVolumesAndSecrets(t *testing.T) {
 		peer.stop()
 		server.stop()
 		server = m.startServer(nil, paths)
-		if report, err := m.FetchReport(m.t.Context(), 3); err != nil || report.FleetSequence != 1 {
-			m.t.Fatalf("report %+v with error %v after the restart, expected sequence 1", report, err)
+		if serverStatus, err := m.FetchStatus(m.t.Context(), 3); err != nil || serverStatus.FleetSequence != 1 {
+			m.t.Fatalf("report %+v with error %v after the restart, expected sequence 1", serverStatus, err)
 		}
 
 		// A copy or a snapshot of that directory needs a fleet file with the succession.
@@ -227,8 +227,8 @@ func TestMountedVolumesAndSecrets(t *testing.T) {
 		// Restored data keeps the succession if an outdated fleet file returns before its first start.
 		m.runScript(nil, 0, "cp fleet.toml secrets/..2/")
 		m.startServer(nil, "--dir mounted --data-dir restored")
-		if report, err := m.FetchReport(m.t.Context(), 3); err != nil || report.FleetSequence != 1 {
-			m.t.Errorf("report %+v with error %v on the restored data, expected sequence 1", report, err)
+		if serverStatus, err := m.FetchStatus(m.t.Context(), 3); err != nil || serverStatus.FleetSequence != 1 {
+			m.t.Errorf("report %+v with error %v on the restored data, expected sequence 1", serverStatus, err)
 		}
 	})
 }
@@ -361,9 +361,9 @@ func TestRunningServerDialsTheAddressesOfAReplacedFleetFile(t *testing.T) {
 		m.startServer(nil, fmt.Sprintf("--dir server-%02d", server))
 	}
 	countPeers := func() int {
-		report, err := m.FetchReport(t.Context(), 1)
+		status, err := m.FetchStatus(t.Context(), 1)
 		requireNoError(t, err)
-		return report.ConnectedPeers
+		return status.ConnectedPeers
 	}
 	time.Sleep(time.Second)
 	if actual := countPeers(); actual != 0 {

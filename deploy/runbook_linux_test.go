@@ -204,31 +204,31 @@ func (f *testFleet) repairCoins() {
 	f.runScript(0, "lodestone wallet repair --dir payer; lodestone wallet check --dir payer")
 }
 
-// waitForReport returns the first output of 'fleet status' that satisfies isExpected.
-func (f *testFleet) waitForReport(description string, isExpected func(*monitor.FleetReport) bool) (report *monitor.FleetReport) {
+// waitForStatus returns the first output of 'fleet status' that satisfies isExpected.
+func (f *testFleet) waitForStatus(description string, isExpected func(*monitor.FleetStatus) bool) (status *monitor.FleetStatus) {
 	f.t.Helper()
 	waitUntil(f.t, description, func() bool {
-		report = new(monitor.FleetReport)
-		requireNoError(f.t, json.Unmarshal([]byte(f.runScript(0, "lodestone fleet status --dir /var/lib/lodestone --json || true")), report))
-		return isExpected(report)
+		status = new(monitor.FleetStatus)
+		requireNoError(f.t, json.Unmarshal([]byte(f.runScript(0, "lodestone fleet status --dir /var/lib/lodestone --json || true")), status))
+		return isExpected(status)
 	})
-	return report
+	return status
 }
 
 // waitForFracturedCoins waits until the fleet, and each of servers, has expected fractured coins.
-func (f *testFleet) waitForFracturedCoins(expected int, servers ...int) *monitor.FleetReport {
+func (f *testFleet) waitForFracturedCoins(expected int, servers ...int) *monitor.FleetStatus {
 	f.t.Helper()
-	return f.waitForReport(fmt.Sprintf("the fleet and servers %d have %d fractured coins", servers, expected), func(report *monitor.FleetReport) bool {
-		return report.IsComplete && report.FracturedCoins == expected &&
-			!slices.ContainsFunc(servers, func(server int) bool { return report.Servers[server].FracturedCoins != expected })
+	return f.waitForStatus(fmt.Sprintf("the fleet and servers %d have %d fractured coins", servers, expected), func(status *monitor.FleetStatus) bool {
+		return status.IsComplete && status.FracturedCoins == expected &&
+			!slices.ContainsFunc(servers, func(server int) bool { return status.Servers[server].FracturedCoins != expected })
 	})
 }
 
-func (f *testFleet) fetchReport(server int) *monitor.Report {
+func (f *testFleet) fetchStatus(server int) *monitor.Status {
 	f.t.Helper()
-	report, err := f.FetchReport(f.t.Context(), server)
+	status, err := f.FetchStatus(f.t.Context(), server)
 	requireNoError(f.t, err)
-	return report
+	return status
 }
 
 // cutPower kills every server and clears its runtime directory.
@@ -272,14 +272,14 @@ func testSnapshotAndRestore(f *testFleet) {
 	f.runScript(3, "lodestone wallet rotate --dir payer")
 	f.runTwice(3, "Restore a snapshot", waitSection)
 	f.waitForFracturedCoins(20, 3)
-	if f.fetchReport(3).SnapshotAgeSeconds == nil || f.fetchReport(4).SnapshotAgeSeconds != nil {
+	if f.fetchStatus(3).SnapshotAgeSeconds == nil || f.fetchStatus(4).SnapshotAgeSeconds != nil {
 		f.t.Fatal("expected a snapshot age on server 3, after its restart too, and none on server 4")
 	}
 	f.repairCoins()
 	f.runScript(3, f.getCommands("Take a snapshot")+"test $(ls /var/backups/lodestone | wc -l) = 2\n"+f.getCommands("Restore a snapshot", waitSection))
 	f.waitForFracturedCoins(0) // Only the newest snapshot has the rotated coins.
 	f.runTwice(3, "Put discarded data back", waitSection)
-	if cause := f.fetchReport(3).Node.DiscardCause; cause != "" {
+	if cause := f.fetchStatus(3).Node.DiscardCause; cause != "" {
 		f.t.Fatalf("server 3 discarded its trusted data as %s", cause)
 	}
 	// A fleet file with other status ports hides the peers, so the mark has only the incarnation in the arguments.
@@ -291,7 +291,7 @@ func testSnapshotAndRestore(f *testFleet) {
 			lodestone server trust --dir /var/lib/lodestone --fleet hidden.toml --yes `+flags+` |
 				grep ' 0 peers answered'
 			systemctl start lodestone`+"\n"+f.getCommands(waitSection))
-		if cause := f.fetchReport(3).Node.DiscardCause; (cause != "") != isDiscarded {
+		if cause := f.fetchStatus(3).Node.DiscardCause; (cause != "") != isDiscarded {
 			f.t.Fatalf("after trust with the flags %q the discard cause is %q, expected a discard: %t", flags, cause,
 				isDiscarded)
 		}
@@ -318,8 +318,8 @@ func testDiskReplacement(f *testFleet) {
 	for _, server := range servers[:7] {
 		f.replaceDisk(server, "")
 	}
-	if report := f.waitForFracturedCoins(20, servers[:7]...); report.AtRiskCoins != 0 || report.FewestANs != 19 {
-		f.t.Fatalf("after 6 wipes, %d coins are at risk and the fewest ANs are %d, expected 0 and 19", report.AtRiskCoins, report.FewestANs)
+	if status := f.waitForFracturedCoins(20, servers[:7]...); status.AtRiskCoins != 0 || status.FewestANs != 19 {
+		f.t.Fatalf("after 6 wipes, %d coins are at risk and the fewest ANs are %d, expected 0 and 19", status.AtRiskCoins, status.FewestANs)
 	}
 	f.replaceDisk(servers[7], "")
 	f.waitForFracturedCoins(20, servers...)
@@ -328,7 +328,7 @@ func testDiskReplacement(f *testFleet) {
 
 func testRestartAfterPanic(f *testFleet) {
 	// The Go runtime handles SIGQUIT like a panic: it prints the stacks and raises SIGABRT.
-	requireNoError(f.t, syscall.Kill(f.fetchReport(2).ProcessID, syscall.SIGQUIT))
+	requireNoError(f.t, syscall.Kill(f.fetchStatus(2).ProcessID, syscall.SIGQUIT))
 	waitUntil(f.t, "the unit restarts the server", func() bool {
 		return strings.Contains(readFile(f.t, filepath.Join(f.root, "unit-2.log")), "restart after exit status 134\n")
 	})
@@ -337,9 +337,9 @@ func testRestartAfterPanic(f *testFleet) {
 
 func testRollingUpgrade(f *testFleet) {
 	for _, server := range []int{0, 24, 24} {
-		before := f.fetchReport(server)
+		before := f.fetchStatus(server)
 		f.runScript(server, f.getCommands("Upgrade one server at a time", waitSection))
-		if after := f.fetchReport(server); after.ProcessID == before.ProcessID || after.Node.Incarnations != before.Node.Incarnations {
+		if after := f.fetchStatus(server); after.ProcessID == before.ProcessID || after.Node.Incarnations != before.Node.Incarnations {
 			f.t.Fatalf("server %d kept its process or recovered, expected a plain restart", server)
 		}
 	}
@@ -365,16 +365,16 @@ func testFencedCoins(f *testFleet) {
 	}
 	for server := range fleet.ServerCount {
 		if server == rolledBackCount {
-			f.waitForReport("the rolled-back servers have cleared every coin", func(report *monitor.FleetReport) bool {
-				return report.ServingCount == rolledBackCount && report.FencedCoins == 0
+			f.waitForStatus("the rolled-back servers have cleared every coin", func(status *monitor.FleetStatus) bool {
+				return status.ServingCount == rolledBackCount && status.FencedCoins == 0
 			})
 		}
 		f.runScript(server, "systemctl start lodestone")
 	}
 	f.runOnAllServers(f.getCommands(waitSection))
 	f.runTwice(0, sections...)
-	f.waitForReport("server 0 reports its fenced coins as conflicts", func(report *monitor.FleetReport) bool {
-		return report.FencedCoins == 20 && report.Servers[0].RollbackConflicts == 20
+	f.waitForStatus("server 0 reports its fenced coins as conflicts", func(status *monitor.FleetStatus) bool {
+		return status.FencedCoins == 20 && status.Servers[0].RollbackConflicts == 20
 	})
 	f.runScript(0, `curl --silent "http://$host:7402/metrics" | grep -x 'lodestone_rollback_conflicts_total 20'`)
 	diagnosis := f.runScript(0, "coin=7\n"+f.getCommands("Diagnose a coin"))
@@ -389,7 +389,7 @@ func testFencedCoins(f *testFleet) {
 				`+f.getCommands(waitSection))
 		}
 	}
-	f.waitForReport("no coin is fenced", func(report *monitor.FleetReport) bool { return report.IsComplete && report.FencedCoins == 0 })
+	f.waitForStatus("no coin is fenced", func(status *monitor.FleetStatus) bool { return status.IsComplete && status.FencedCoins == 0 })
 }
 
 func testMove(f *testFleet) { f.moveServer(5, "127.0.0.100", "127.0.0.101") }

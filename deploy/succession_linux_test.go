@@ -41,8 +41,8 @@ func (f *testFleet) enactProposal(exceptedServer int) {
 	var err error
 	f.Description, err = fleet.Load(f.GetFleetPath())
 	requireNoError(f.t, err)
-	f.waitForReport("the other servers have adopted the succession", func(report *monitor.FleetReport) bool {
-		return !slices.ContainsFunc(report.Servers, func(summary monitor.ServerSummary) bool {
+	f.waitForStatus("the other servers have adopted the succession", func(status *monitor.FleetStatus) bool {
+		return !slices.ContainsFunc(status.Servers, func(summary monitor.ServerSummary) bool {
 			return summary.Server != exceptedServer && summary.FleetSequence != f.Description.GetSequence()
 		})
 	})
@@ -66,8 +66,8 @@ func testDeparture(f *testFleet) {
 	for server := range departed {
 		f.runScript(server, "systemctl start lodestone")
 	}
-	f.waitForReport("24 servers serve with fenced coins", func(report *monitor.FleetReport) bool {
-		return report.ServingCount == departed && report.FencedCoins == 20
+	f.waitForStatus("24 servers serve with fenced coins", func(status *monitor.FleetStatus) bool {
+		return status.ServingCount == departed && status.FencedCoins == 20
 	})
 	f.hosts[departed] = "127.0.0.124"
 	f.runScript(departed, "rm -r /var/lib/lodestone /var/backups/lodestone; mv $operator_directory departed\n"+
@@ -75,7 +75,7 @@ func testDeparture(f *testFleet) {
 	f.runSuccession(departed, "An operator leaves")
 	f.requireRefusal(0, "operator_directory=departed\n"+f.proposeMintKey("after-departure"), "belongs to no operator")
 	f.runTwice(departed, "Start", waitSection)
-	f.waitForReport("no coin is fenced", func(report *monitor.FleetReport) bool { return report.IsComplete && report.FencedCoins == 0 })
+	f.waitForStatus("no coin is fenced", func(status *monitor.FleetStatus) bool { return status.IsComplete && status.FencedCoins == 0 })
 	f.runScript(0, "lodestone wallet resume --dir payer; cmp fleet.toml payer/fleet.toml")
 }
 
@@ -121,12 +121,12 @@ func (f *testFleet) requireRefusal(server int, script, expected string) {
 
 func testLostOperatorKey(f *testFleet) {
 	const server = 21
-	before := f.fetchReport(server)
+	before := f.fetchStatus(server)
 	f.runSuccession(server, "An operator key is lost or has leaked")
 	sign := f.proposeMintKey("after-loss")
 	f.requireRefusal(server, sign, "belongs to no operator")
 	f.runScript(server, "operator_directory=new-operator\n"+sign)
-	if after := f.fetchReport(server); after.ProcessID != before.ProcessID || after.Node.Epoch != before.Node.Epoch {
+	if after := f.fetchStatus(server); after.ProcessID != before.ProcessID || after.Node.Epoch != before.Node.Epoch {
 		f.t.Fatalf("server %d has another process or epoch, expected it to keep running", server)
 	}
 }
@@ -193,7 +193,7 @@ func testOutdatedFleetFiles(f *testFleet) {
 		f.runScript(server, "cp first-fleet.toml /var/lib/lodestone/fleet.toml; systemctl start lodestone")
 	}
 	f.runScript(0, f.getCommands(waitSection))
-	if sequence := f.fetchReport(0).FleetSequence; sequence != 3 {
+	if sequence := f.fetchStatus(0).FleetSequence; sequence != 3 {
 		f.t.Fatalf("server 0 serves at sequence %d, expected 3", sequence)
 	}
 	f.runScript(predecessorCount, "cp first-fleet.toml /var/lib/lodestone/fleet.toml")

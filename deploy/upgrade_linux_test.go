@@ -2,7 +2,6 @@ package deploy_test
 
 import (
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -16,14 +15,9 @@ const (
 	revertSection  = "Revert an upgrade"
 )
 
-// buildRelease builds the release at commit from the Git history.
-func buildRelease(t *testing.T, commit string) release {
-	testenv.RequireCommit(t, commit)
-	directory := t.TempDir()
-	build := exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$0" | tar -x -C "$1"; go -C "$1" build -trimpath -o lodestone ./cmd/lodestone`, commit, directory)
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build %s: %v\n%s", commit, err, output)
-	}
+// buildRelease builds the release with version from the Git history.
+func buildRelease(t *testing.T, version string) release {
+	directory := testenv.BuildRelease(t, "..", version)
 	return release{filepath.Join(directory, "lodestone"), filepath.Join(directory, "deploy")}
 }
 
@@ -87,10 +81,10 @@ func TestInterruptedInstallKeepsTheInstalledBinary(t *testing.T) {
 
 func TestRevertedUpgradeKeepsEveryPayment(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"5d13407", "3ef1663"} {
-		t.Run(commit, func(t *testing.T) {
+	for _, version := range []string{"v0.1.0", "v0.2.0"} {
+		t.Run(version, func(t *testing.T) {
 			runInParallel(t)
-			old := buildRelease(t, commit)
+			old := buildRelease(t, version)
 			f := setUpFleet(t, old)
 			f.upgradeAllServers(func() { f.savePayment("first") })
 			f.revertAllServers(old, f.getCommands(revertSection))
@@ -103,7 +97,7 @@ func TestRevertedUpgradeKeepsEveryPayment(t *testing.T) {
 			f.requirePayments("first", "second")
 
 			f.upgradeAllServers(func() { f.savePayment("third") })
-			if commit == "5d13407" { // The conversion of its wallets begins a restore.
+			if version == "v0.1.0" { // The conversion of its wallets begins a restore.
 				f.runScript(0, "for name in first second third; do lodestone wallet resume --dir $name; done")
 			}
 			f.requirePayments("first", "second", "third")
@@ -113,7 +107,7 @@ func TestRevertedUpgradeKeepsEveryPayment(t *testing.T) {
 
 func TestRevertBeforeTheFirstStartKeepsEveryPayment(t *testing.T) {
 	runInParallel(t)
-	old := buildRelease(t, "23ae138")
+	old := buildRelease(t, "v0.3.0")
 	f := setUpFleet(t, old)
 	f.runScript(3, "lodestone server snapshot --dir /var/lib/lodestone /var/backups/lodestone/early")
 	// The new release fails to start, so the restore undoes nothing.

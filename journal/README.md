@@ -1,17 +1,24 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, and what failed. It describes the code as it was then, so [the manual](../README.md#documentation) has today's rules and figures.
-[Open bugs](open-bugs.md) says why each known issue stays. [bugs/](bugs) has a file for each bug that was traced, most of them named after its case in `test/cases`, or its script in `internal/cli/walletcmd/testdata`.
+[Open bugs](open-bugs.md) says why each known issue stays. [bugs/](bugs) has a file for each bug that was traced, most of them named after its case in `test/cases`, or its script in `test/scripts/testdata` or `internal/cli/walletcmd/testdata`.
 
 To understand the main job, start with [where the time of the full storm goes](time-breakdown.md).
 
 ## The main job
 
 - [Where the time of the full storm goes](time-breakdown.md)
+- [Full-size runs of the final code](full-size-runs.md)
+- [Where the time of the full storm went, up to commit a16d3bb](earlier-time-breakdown.md)
+- [Full-size figures of earlier commits](earlier-full-size-figures.md)
+- [One-machine runs of the final code](one-machine-runs.md)
+- [One-machine figures of earlier commits](earlier-one-machine-figures.md)
 - [A fix without Merkle paths](fix-without-paths.md)
+- [The bytes of a fix, and its reply](fix-bytes-and-replies.md)
 - [The CPU time of a fix](fix-cpu-time.md)
 - [What a server's packets, syncs and page faults cost](quiet-load.md)
 - [Regulators that starved the heal, and the tail of a slow relay](storm-regulators.md)
+- [The congestion collapse after a wipe](congestion-collapse.md)
 - [The CPU time of a start-up](load-in-place.md)
 - [Pacing the catch-up](catch-up-pacing.md)
 - [Fixes during a catch-up](early-fixes.md)
@@ -77,6 +84,7 @@ To understand the main job, start with [where the time of the full storm goes](t
 - [Payments in an overload and in an outage](payment-overload.md)
 - [Overload control: who decides when a wallet may come](overload-control.md)
 - [Overload that ends by itself](overload-ends-by-itself.md)
+- [Work that needed no admission](work-without-admission.md)
 - [Fan-out: direct or through a relay](fan-out.md)
 - [Transport: batching, readers, linger and idle cost](transport.md)
 - [Link classes](link-classes.md)
@@ -89,6 +97,7 @@ To understand the main job, start with [where the time of the full storm goes](t
 
 - [One state machine decides what is paid and reported](operation-state-machine.md)
 - [Amounts, change and refunds](amounts.md)
+- [Which copy of a wallet pays the change](salted-memos.md)
 - [A transfer between two accounts](account-transfer.md)
 - [One event log in the wallets' commits](event-log.md)
 - [Scopes of tokens, and minting on a running host](token-scopes.md)
@@ -131,11 +140,14 @@ To understand the main job, start with [where the time of the full storm goes](t
 - [Finding overload loops in virtual time](simulated-overload.md)
 - [Can the simulator's checks fail?](safeguards.md)
 - [Real-process tests](real-process-tests.md)
+- [Shell cases as `testscript` files](cases-as-testscripts.md)
+- [One meaning for each of four terms](terms.md)
 - [Figures of wire version 1](wire-version-1-figures.md)
 - [Server and simulator figures of wire version 2](wire-version-2-figures.md)
 
 ## Checks by models that wrote none of the code
 
+- [The promise audit on real processes](promise-audit.md)
 - [Independent audit](audit.md)
 - [Independent audit of wire version 3](audit-wire-version-3.md)
 - [Real faults under load](real-faults.md)
@@ -148,6 +160,9 @@ To understand the main job, start with [where the time of the full storm goes](t
 - [A check of the host's failover](failover-check.md)
 - [A check of amounts, transfers, events and scopes](amounts-and-events-check.md)
 - [A check of the checkers' own fixes](late-fixes-check.md)
+- [A check of the salted memos, the signed results and the relays' backoffs](salts-and-backoffs-check.md)
+- [A check of the fix path, the memtable and the limits in an overload](fix-path-check.md)
+- [A check of the converted scripts, a wallet's recovery and the manual](scripts-check.md)
 - [Review of changed checks](loosened-checks.md)
 - [Tests that missed their subject](ineffective-tests.md)
 - [Leads in the runbook's upgrade, move and signatures](runbook-leads.md)

@@ -3,7 +3,7 @@
 ## Problem
 
 A restored server took no fix until it had loaded and compared its whole table, so a heal took the sum of the load and the installs.
-Relays held 850,000 coins when the [full storm's target](time-breakdown.md) began to serve. Across continents, the first install also came
+Relays held 850,000 coins when the [full storm's target](earlier-time-breakdown.md) began to serve. Across continents, the first install also came
 two more round trips after that: one for the news and the fix, and one for the ticket check.
 
 ## Options

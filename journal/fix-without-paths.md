@@ -42,6 +42,6 @@ The first design also wanted a bit for unverified ANs in the store, so that a se
 | Key shares from one AES block in place of SipHash | 0.1 µs by the profile, and nothing that the timing showed: 3.2, 3.7, 3.4 against 3.2, 3.2, 3.5. AES is not constant-time on every processor. | Rejected. |
 | A reply's associated data in the frame's allocation | One allocation less for every request. | Built. |
 | The tickets' MACs as the key of the fix, without shares | About 0.5 µs. The coins of a fix would travel in clear. | Rejected on paper. |
-| One MAC for each result, under a header that a batch shares | About 0.4 µs and 45 bytes, with a second kind of reply. | Not built. |
+| One MAC for each result, under a header that a batch shares | About 0.4 µs and 45 bytes, with a second kind of reply. | [Built later](fix-bytes-and-replies.md). |
 
 Wrong guess: that the test of an uncovered coin's root could use any coin. With 24 tickets only the first five roots fit the datagram, so the safeguard's removal went unnoticed until the test used the first coin.

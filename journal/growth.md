@@ -9,7 +9,7 @@ The same fleet then shows where a wiped server of 60 million coins spends its ti
 ## Answer
 
 **Nothing failed, and both targets are missed.** `growth` healed 4.17 million online coins in **21.2 s**, against 12 s. A waking wallet's p99 was **9.9 s**, against 5.
-The [run](../benchmarks/reports/growth.json) passed every check and the final audit, and failed no payment. It is one run, of the change 24df5d9 on a slightly earlier base.
+The [run](../benchmarks/reports/earlier/growth.json) passed every check and the final audit, and failed no payment. It is one run, of the change 24df5d9 on a slightly earlier base.
 The hosts withheld 3% of the restored server's CPU time, a median of 12% of a server's, and up to 68% of a machine's. A user-space tunnel carries every packet.
 
 | Time, s | What happened | What limited it |

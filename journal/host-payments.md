@@ -58,6 +58,39 @@ A gain is the share that the profiles gave the removed work, since the noise exc
 Against the stub, the shared checks and sockets took the total from 1.07 ms to 0.82 in the quietest runs.
 In the benchmark at 2,500 payments a second it was 1.4 to 1.45 ms, of which much is the waking of threads and small batches.
 
+## A search for local gains
+
+`host-million` was cut to 200,000 accounts, 1.2 million coins and 800 payments a second, without a fault. The host, 25 servers and the load shared four cores of a loaded machine.
+The figure is the host's CPU time from the 18th to the 48th second of the load, with the profiler on. The builds ran alternately, and no payment failed.
+
+| Build | µs a payment, three runs | Allocated in the first run, GB | Kept |
+|---|---|---|---|
+| Before | 1,611, 1,592, 1,595 | 5.5 | |
+| **The memtable as a trie of B-trees** | 1,579, 1,552, 1,541 | 5.5 | Yes |
+| That, with profile-guided optimization from a run before | 1,631, 1,635, 1,611 | 7.0 | No |
+
+- **The trie gains 2.6%.** One B-tree had about seven levels of three objects each, and a commit copied them for each account. A level of the trie is one object, and takes no comparison.
+  In `BenchmarkMemtable`, an account's commit took 9.8 to 11.0 µs instead of 13.8 to 17.6. Leaves of degree 2, 3 and 8 were no faster than those of 4.
+- **A wrong guess was that it would save most of the memtable's 7%.** The catalog is one partition, and so still one B-tree with random keys. Its rows cause two fifths of the bytes that the memtable allocates.
+- **Profile-guided optimization lost 4%.** The build allocated a quarter more; the cause was not traced. It needs no code, only `go build -pgo`.
+
+The profile before was as flat as [on separate machines](hosts-on-machines.md#the-cost-of-a-payment). The first three rows below are spread over the others.
+
+| Work | Share, % |
+|---|---|
+| System calls | 15 |
+| Allocation | 12 |
+| SHA-256 | 3 |
+| HTTP requests, with the loading of accounts | 31 |
+| Commits | 17 |
+| Ballots, built and sent | 13 |
+| Replies | 11 |
+| The collector's workers | 7 |
+| Checkpoints | 6 |
+
+Apart from page reads and the memtable, no line of code allocates over 4% of the bytes. By the profile, reusing the buffers of replies, transactions or checkpoints would gain about 1% each, so none was built.
+The target needs a third of today's time. That takes fewer operations: one frame for many accounts' ballots, which changes the wire, and fewer than five writes of an account for each payment.
+
 ## A million accounts
 
 One run on 14 cores, without the final audit: `host-million` with 2,000 payments a second for 24 s, 5 million coins, and 90,000 stale changes. No payment failed.
@@ -80,5 +113,4 @@ With 5,000 payments a second offered to 300,000 accounts, the 14 cores completed
 - **A collection triples the latency for its 60 to 160 ms,** every 2 s at 2,500 payments a second. The loaded accounts are most of the pointers.
 - **One run stalled for 4 s,** with commits of 1 s and more. Other jobs shared the disk. The cause was not traced.
 - **One frame for the ballots of many accounts** would save about 60 µs more, and most of a server's work to open frames. It was not built: a request's flags, and a reply's `WasSpent`, belong to one account's transfer.
-- **The memtable copies a path for each wallet of a commit,** about 50 µs. A table for each partition would save most of that.
 - **The benchmark's prelude still goes through HTTP,** so a host has the history and the pending claims of real payments. It made 6,570 changes a second on 14 cores, against 3,700 on 32 before.

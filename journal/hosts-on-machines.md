@@ -10,8 +10,8 @@ The smallest fleet that answers both is the target's own: 25 four-core servers a
 
 ## Answers
 
-**Both targets are missed.** `hosted-full` healed in 17.2 and 16.0 s, against 8 ([where the time goes](time-breakdown.md#with-real-hosts)).
-One host sustained 2,500 payments a second, against 10,000, and not 3,000. [Performance](../docs/performance.md#hosts) has those runs.
+**Both targets are missed.** `hosted-full` healed in 17.2 and 16.0 s, against 8 ([where the time goes](earlier-time-breakdown.md#with-real-hosts)).
+One host sustained 2,500 payments a second, against 10,000, and not 3,000. [Performance](earlier-full-size-figures.md#hosts) has those runs.
 All runs had the same AMD EPYC VMs. Their hosts withheld a median of 5 to 22% of a server's CPU time, so single runs rank only large differences.
 
 ## The cost of a payment

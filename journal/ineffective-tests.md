@@ -16,7 +16,7 @@ Four scripts failed in their set-up in CI. Their assertions are unchanged.
 
 | Script | Cause | Change |
 |---|---|---|
-| `upgrade-from-first-release-stops` | It replaces the runbook's `install` by a stub, and the runbook now renames the installed file. | `mv` is a stub too. |
+| `upgrade-from-v0.1.0-stops` | It replaces the runbook's `install` by a stub, and the runbook now renames the installed file. | `mv` is a stub too. |
 | `second-conversion-skips-backfill` | The fleet stopped before one server had the payee's ballots, so the set-up's `check` exited with 5. | The set-up runs `repair`. |
 | `undecidable-transfers-exceed-memory-limit` | On a loaded machine, the set-up had minted 22,784 of 29,760 coins when its minute ended. | That mint has 10 minutes. |
 | `payment-pending-with-13-servers` | In 4 of 32 trials, one of the 13 resumed servers had no vote. In the one trial that read its counters, it had refused its queued ballots as busy. | The set-up queues them again until the record exists. No second model has checked this change. |

@@ -14,7 +14,7 @@ Three models that had written none of the code ran it. The last change of produc
 
 ## What did not pass
 
-- The original `catch-up-fills-data-disk` is the open `catch-up-fills-tiny-disk`. The original `upgrade-from-first-release-stops` installs no binary, so the runbook's `sync` of it fails. The copies in `test/cases` pass.
+- The original `catch-up-fills-data-disk` is the open `catch-up-fills-tiny-disk`. The original `upgrade-from-v0.1.0-stops` installs no binary, so the runbook's `sync` of it fails. The copies in `test/cases` pass.
 - The original `corrupt-server-double-spend` passes although its bug is open; the copy shows it.
 - At a load average above 200, `keyless-flood-blocks-large-repair` failed its set-up, and `peer-reboots-stop-catch-up` reached 87% in its time. Both passed on quiet cores, the second in 140 s against 114 s at 221f25c. That fits [the cost of a later fix](bugs/peer-reboots-throttle-lossy-catch-up.md).
 - In one recorded load, 42 of 2,515 calls returned more than 5 s after their timeout. A separate fleet stalled in the larger of the two periods too, at a load average above 230, and the seed then passed twice. A stall of the machine is inferred, not shown.

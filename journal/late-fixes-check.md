@@ -17,8 +17,7 @@ In 5 of 5 runs with real servers, the first `receive` of 20 at a price of 15 ans
 | A server remembers the requests that it has read | Not built. It needs state for each ballot. |
 | **The transport tells when it last duplicated a packet for each server** | A reply is no hint if that was after its ballot was sent. 10 of 10 runs pay the change. |
 
-`TestBallotsThatTheTransportDuplicatesWithholdNoChange` fails without the rule. A copy whose transport duplicates is now like one [whose first ballot is lost](open-bugs.md#change-from-two-copies).
-A network can still set the hint falsely, if it duplicates the ballots of 13 servers and loses or delays each first reply. The result then says `is_withheld`.
+That rule hid the hint from a copy whose transport duplicates, and a network could still set the hint falsely. [A salt in the memo](salted-memos.md) has since replaced both the hint and the rule.
 
 ## A target kept its raised limit
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A restored server's cores limit the [full storm](time-breakdown.md). Its profiles on four-core VMs showed 3.1 to 4.6 core-seconds to load and compare 60 million coins.
+A restored server's cores limit the [full storm](earlier-time-breakdown.md). Its profiles on four-core VMs showed 3.1 to 4.6 core-seconds to load and compare 60 million coins.
 
 | Step, in run 1 | Core-seconds |
 |---|---|

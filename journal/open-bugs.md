@@ -1,7 +1,7 @@
 # Open bugs, and why they are open
 
 Testers, which are models, and the simulator found these, and a second model reviewed the arguments for those of 23ae138. None is proved by machine.
-Each name is a script in `test/cases` that is expected to fail.
+Each name is an expected failure: a script in `test/cases`, or a Go test.
 
 ## Two histories that look the same
 
@@ -27,47 +27,67 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 
 | Case | Cause |
 |---|---|
-| `overload-after-reboots-drains-slowly` | Each payment with a forgotten vote needs queries, a new round and repairs, and [those do not yield enough](overload-ends-by-itself.md#what-remains). Generated overloads 1, 3, 6, 7 and 12 missed their limit. It runs only by name. |
+| `overload-after-reboots-drains-slowly` | Each payment with a forgotten vote needs queries, a new round and repairs, and [those do not yield enough](overload-ends-by-itself.md#what-remains). Generated overloads 1 to 3, 5 to 7 and 12 missed a limit. It runs only by name. |
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](bugs/catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
 
 [Disks of a memory clone](bugs/cloned-rehearsal-disks-overwrite-coins.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
 
+### Five simulated servers stay fenced
+
+`TestSoleHolderAndLeadingServerKeepFiveServersFenced` is its expected failure. [A fleet of 25 ends that wait](simulator-findings.md#a-sole-holder-and-a-leading-server-among-five), and the product has no other size.
+
 ### Change from two copies
 
-`TestCopyWithoutAGapPaysChangeAgainAfterALostBallot` is its expected failure. Two copies without a gap vote for one record under one key, so neither can prove that it made that record.
-The servers' hint shows an earlier copy, but only in the reply to a first ballot. A `send` of such a copy pays twice as well, and that has no fix. For change there are candidates, and each has a cost.
+`TestCopiesWithEqualSaltsBothPayChange` is its expected failure. Two copies without a gap that draw the same salt for each saved coin vote for the same records, so both pay back.
+That is 1 in 4,080 for one coin. [The memo has no more bits to spare](salted-memos.md), and a `send` of such a copy pays twice every time.
 
-| Candidate | What it leaves |
+### A refund that is withheld without a copy
+
+`TestRestartedWalletWithholdsTheRefundAfterACoinHasMovedOn` is its expected failure. [The promise audit](promise-audit.md#findings) found it.
+A wallet resumes a stored `receive`, and one of its coins is two generations further, so the servers no longer show who won it.
+
+| One history | The other | Considered |
+|---|---|---|
+| A rival won the coin and moved it on. The other coins are due back. | A snapshot that shares the stored `receive` won every coin, completed the order, and spent that one. Nothing is due. | A refund would pay for a completed order, and cannot be taken back. A withheld one is reported, and the payee can still pay it. |
+
+## Delays and misleading results
+
+None of these loses data. Each Go test asserts that its issue shows, and has a control without the trigger. None of the candidates is in the product, because they came after the last measurements.
+
+| Expected failure | Cause | Evidence | Candidate |
+|---|---|---|---|
+| `TestRebootRightAfterAFirstPollDelaysRepairsUntilTheNextPoll` | The [subscription journal](subscriptions.md) lags by up to 500 ms. A renewal survives that by its previous poll, and a first poll has none. | 22 s in virtual time. In generated workload 52040 all servers reboot 57 ms after a phone subscribes. It settles in 5.8 s against 4, and in 0.85 s with a lag of 20 ms. | Poll again once, a few seconds after the first. It adds two polls to each start of a wallet. |
+| `TestWipedServerVotesOnFewPaymentsAtTheFullRate` | A payee without a healed key coin sends three frames under the public key: a ballot, that ballot with its token's path, and a check. The server opens 4,000 a second. | [See below](#a-wiped-servers-share-of-the-payments). | Add the path to the ballot that follows an unknown-key hint. |
+| `TestPaymentOfSeveralTransfersExceedsTheWindowOfAnOverload` | A payment of over 256 coins [has its own window](fix-path-check.md#findings). | 8 transfers at once on a fake fleet. | Three lines in `sequence.canStart` make it 2 for each payment. Their effect on real processes was not measured. |
+| `TestTwoSilentRelaysMakeARepairProbeAllServers` | A wallet cannot tell overloaded relays from dead ones, and [probes all servers](congestion-collapse.md#what-remains). | Without probes, the small wipe took 27 requests for each wallet instead of 39, but 47 s instead of 43. | None: the guess that the probes lengthen the overload did not hold. |
+| `TestStuckVotesDelayTheQueryOfAMissedRecordInAnOverload` | Due votes precede missed records in a scheduled query, and an overload limits those to as few as 32 coins a second. | 3 s with 0 or 64 stuck votes, and over 10 s with 256. | Reserve a part of each query. |
+| `TestSmallPaymentIgnoresLateRepliesBesideTwoPromptServers` | A transfer [waits long for replies](bugs/slow-quorum-member-starves-payment.md) only once 3 servers have answered. | On 14 fake servers with a delay of 45 s: pending after 20 minutes if 2 are prompt, saved in 54 s if 3 are, and in 46 s if none is. A delay of 22 s does not show it. | None. |
+| `TestUndecidablePaymentsDelayAnotherOfTheirWallet` | A wallet's undecided transfers [share one queue](bugs/undecidable-payment-delays-other-tenant.md). | 36 s behind 16 payments, and 2 s alone, in a window with room for one. | None. |
+| `TestManyWalletsWithUndecidableTransfersDelayAnother` | Wallets take turns in that window, so a transfer waits for one of each. | The test counts the turns, without a host. | None. |
+| `TestManyWalletsTogetherFillThePool` | Each wallet leaves only a part of the daemon's free memory pool. | 32 wallets leave no request's worth of 1 MiB. The test has the pool without HTTP. | None. |
+| `TestPendingReceiveIsUncertainOnceASaltedCoinIsRotated` | A [salted memo](salted-memos.md#what-remains) states no tenure, so that of its rotation is inexact. | `uncertain` with a salt, and `taken` without. | Start an exact tenure at that rotation. It changes what stored memos state. |
+| `TestConflictAdvisesToStartServersThatAllServe` | A server's status counts conflicts, and only its log names the peers. | The test gives `fleet status` such a status. It was seen once on real processes. | Report those peers. |
+
+### A wiped server's share of the payments
+
+In virtual time and without service times, suspended wallets wake and pay for 0.4 s. The table has the share of those payments that the wiped server voted on.
+`empty-disk` has 4,000 a second, and [its share was 31 to 47%](congestion-collapse.md#on-four-core-machines) over the whole heal, in which ever more wallets have a key coin.
+
+| Payments a second | With the limit | With ten times `publicKeyRate` |
+|---|---|---|
+| 1,000 | 100% | 100% |
+| 2,000 | 87% | 100% |
+| 4,000 | 12% | 100% |
+| 8,000 | 6% | 100% |
+
+A server that was only killed voted on all at 4,000. A higher limit is no fix by itself: 12,000 frames a second take about one core.
+
+## Unconfirmed leads
+
+| Lead | What was tried |
 |---|---|
-| A random memo for a `receive` that can pay back | It is exact, but no restored wallet could report such a payment under its key. That would harm every merchant who restores correctly. |
-| 8 random bits in the memo's nonce | One repeat in 256 still pays twice. A restored wallet would take one key in a million for the lost one, in place of one in 268 million, and a payer can try keys. |
-| A check of the coins before the first ballot | One more round trip for every such `receive`. Concurrent copies still both pay. |
-| A longer memo | It is exact, and changes the tag in every table, vote and wallet. |
-
-### Congestion collapse after a wipe
-
-A wipe of 60 million coins on four-core servers [ended in a congestion collapse](time-breakdown.md#other-workloads) of the whole fleet.
-`TestWipeUnderManyWalletsEndsInCongestionCollapse` is its expected failure, in virtual time on slowed servers. There 3,000 wallets heal within 15 s, and 6,000 heal a fifth of their coins in 40 s.
-
-A relay's pacer spaces only the notices and the collections. It does not limit what waiting wallets send:
-
-1. A wallet polls again while it awaits its notice. After three or six such polls it asks for tickets without one, however long the relay's queue is.
-2. Notices and requests get equal shares of the credits, but a request for 30 coins costs about two notices. Such wallets so pile up in the queue of requests, where each repeats its request every few seconds or sooner.
-3. Once sockets overflow, polls time out and move to other servers, and requests move to TCP and to other relays. After two silent relays a wallet probes all servers.
-4. That load keeps the pacers at a low rate, so the wallets keep waiting.
-
-The steps are from the code and from the test's request counts. That the cluster's collapse had the same cause is an inference from its similar counters.
-The test's trigger differs. It does not slow the pacer with the servers, so the first notices already overload them, while the cluster healed for a minute first.
-With a pacer slowed a hundredfold, a similar run of 6,000 wallets healed without a collapse. The test therefore shows that retries sustain an overload, but not how the cluster's began.
-
-## Delays and leads without a test
-
-- By reading: a network that duplicates ballots can make a `receive` [withhold its change](late-fixes-check.md), which it reports.
-- By reading, many tenants together can fill the daemon's memory pool, and a largest payment beside full pools can exceed its limit.
-- Seen once: a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230. One rerun, since passes free their answered requests, reached 239 MiB, 16 of them the binary's pages.
-- Seen, and not traced: with syncs of 1.2 s on one of exactly 13 servers, under 1,000 of 10,000 coins were saved in 80 s.
-- With 75 servers and two large mints on four cores, a start after a total power loss took 14 to 50 s, and once over 60. On cores without those mints, about 130 starts took 2 to 22 s.
-- By reading: an expired snapshot that belongs to root makes every later snapshot fail, with its path in the error, until it is removed; two server pauses within 15 s could make `fleet status` say that a server lacks transfers; undecidable coins in hundreds of hosted wallets still delay the others.
-- By reading: a check drops a server after one missed batch, so a long one during rolling restarts could end with `no_quorum`; many stuck votes could delay the queries for missed transfers. Seen once: for a coin that one corrupt server kept fenced, `fleet status` advised to start all servers, not to replace that one.
-- Seen once: in an outage, [the probes of 500 concurrent calls](bugs/short-repeat-counts-no-answers.md#the-probes-of-many-calls-added-up) of 2.5 s made their errors blame a slow network.
-- The limits of single fixes are in their files: [slow servers](bugs/slow-quorum-member-starves-payment.md) and [a wallet's own undecidable coins](bugs/undecidable-payment-delays-other-tenant.md).
+| Seen, and not traced: with syncs of 1.2 s on one of exactly 13 servers, under 1,000 of 10,000 coins were saved in 80 s. | A payment now needs 14. With one such disk among 14, all 10,000 were saved in 17 s of virtual time, and in 2 s without it. That model has no TCP flow control, and real processes were not tried. |
+| By reading: two server pauses within 15 s could make `fleet status` say that a server lacks transfers. | Read again, and not run. For 15 s after any pause, a server whose counts change [may be behind](../docs/operations.md#is-it-healed), by design. No further effect of a second pause was found. |
+| By reading: a largest payment beside full memory pools can exceed the daemon's limit. | Nothing. It needs a real process under a memory limit. |
+| Seen once: a daemon that resumed 100,000 coins reached 261 MiB with a limit of 230. | One rerun, since passes free their answered requests, reached 239 MiB, 16 of them the binary's pages. |
+| With 75 servers and two large mints on four cores, a start after a total power loss took 14 to 50 s, and once over 60. | On cores without those mints, about 130 starts took 2 to 22 s. |

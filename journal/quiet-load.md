@@ -3,7 +3,7 @@
 ## The problem
 
 On four-core VMs, 4,000 payments and 6,500 polls a second took 2.0 of a server's cores, and only 0.35 of them in user mode.
-A restored server heals with what is left ([time-breakdown.md](time-breakdown.md)). All figures are from one fleet of 25 servers and 28 wallet machines, AMD EPYC VMs with an MTU of 1,500.
+A restored server heals with what is left ([earlier-time-breakdown.md](earlier-time-breakdown.md)). All figures are from one fleet of 25 servers and 28 wallet machines, AMD EPYC VMs with an MTU of 1,500.
 A user-space tunnel carries their packets on their own cores, and processors differ by up to a factor of 2.
 
 ## The flows of a quiet server
@@ -53,7 +53,7 @@ That version also took one block of 768 MiB. After any collection the runtime cl
 An execution trace of the restored server showed the one goroutine that checks, installs and answers fixes busy for 97% of 1.5 s, with 100,000 coins queued before it, while half a core was idle.
 It was running for 79% of that time, but a profile of another run gives it only 34% of a core. The tunnel's threads have priority, and the hypervisor takes the rest.
 
-**Wrong guess: that this goroutine was the limit.** Commit 4baebd5f, on the branch `pooled-installs`, moves the installs into the pool that verifies fixes. Its one run installed 280,000 coins a second, against 290,000 and 330,000 before.
+**Wrong guess: that this goroutine was the limit.** Commit 4baebd5f, whose branch is lost, moved the installs into the pool that verifies fixes. Its one run installed 280,000 coins a second, against 290,000 and 330,000 before.
 A storm of 7.2 million coins on that commit then switched variants every second:
 
 | `GOMAXPROCS` | Workers | Thousands of coins in each second |

@@ -113,6 +113,7 @@ Each fix has a test that fails without it. The times are virtual.
 | Seed 20062 settled in 6.6 s, at the wallet's next poll. | A grant that had been repeated during a partition lapsed just after it. | A server restarts its repeated grants when peers return (f810c3d): 1.9 s. |
 | Seed 584 settled in 5.2 s. | Two peers restarted between the passes of a set read, which then waited 3 s. | The second pass replaces the first (f810c3d): 2.3 s. |
 | Seed 680 took 11.1 s after an unrelated change. | Four lost polls doubled the primary's timeout, although the backup answered. | The first two moves then have no backoff (7a6263c): 9.8 s. |
+| Seed 680 took 15.05 s once signed replies drew no nonce, which shifted the servers' random numbers. | The check of a refused coin needed all 13 serving servers, and lost three packets of one. Its timeouts doubled, and it did not ask the 12 recovered servers again. | That check ends at its first timeout if it has a quorum, or a server does not serve: 10.15 s, and 9.6 or 10.65 s in other random streams. Ending only the doubling gave 12.1 s. |
 
 Seeds 20001 to 20600 had one miss before the last three fixes. Seeds 21001 to 21800 had none at f810c3d.
 

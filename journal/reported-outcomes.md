@@ -1,8 +1,8 @@
 # One stored rule for operations without a key
 
 Cases: `caller-key-with-reserved-prefix-pays-twice`, `mint-repeats-after-resume`, `killed-cancel-hides-claimed-coins`,
-`keyed-and-keyless-receive-both-saved`, `keyed-and-keyless-retry-both-saved`, `copy-of-finished-receive-saves-again`,
-`keyless-receive-unreported-after-restart`, `resume-forgets-unreported-receive`, `resume-drops-saved-part-of-receive`, `rotate-repeat-reports-success`,
+`receives-with-and-without-key-both-saved`, `retries-with-and-without-key-both-saved`, `copy-of-finished-receive-saves-again`,
+`receive-without-key-unreported-after-restart`, `resume-forgets-unreported-receive`, `resume-drops-saved-part-of-receive`, `rotate-repeat-reports-success`,
 `killed-send-returns-claimed-payment`, `send-rerun-delivers-cancelling-payment`, `free-key-skips-confirmation`, `upgrade-refuses-pending-rotate`.
 Independent testers, all models, found them at 23ae138.
 

@@ -124,7 +124,7 @@ The targets are 10 s without relays and 6 s with them. On one machine relays onl
 The smallest fleet that answers it has 25 four-core servers, those 180 machines and 50 two-core relays, with an MTU of 1,500.
 The prediction is a small gain at best, since the restored server's cores are the limit, and each relay adds a link to it.
 
-**The answer: no gain, and longer tails.** [The operator's page](../docs/relays.md#performance) has the table and the plot. Commit cf78631c ran six times on the same VMs, in the order 1, 0 and 2 relays
+**The answer: no gain, and longer tails.** [Another entry](earlier-full-size-figures.md#separate-relays) has the table. Commit cf78631c ran six times on the same VMs, in the order 1, 0 and 2 relays
 with server 7 restored, and then 2, 0 and 1 with server 6. The target changed because server 7's host withheld much of its time. Each run had 55 s of load, a restore at 20 s, and no final audit.
 
 | With server 6 restored | No relay | 1 | 2 |

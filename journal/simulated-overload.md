@@ -14,7 +14,7 @@ No simulator could show that: their servers needed no time, so a retry cost noth
 | A cost for each operation of the protocol | Not built. The wire format was changing, and a new message would have been free. |
 | **A cost for each packet, frame, peer message and byte, in `verify/settle`** | Kept. The gateway, pushed tickets and hosts needed no change to the costs. |
 
-The costs follow two measurements: 23 µs of a server's time for a payment ([payment-overload.md](payment-overload.md)), and 8 µs for a fix ([time-breakdown.md](time-breakdown.md)).
+The costs follow two measurements: 23 µs of a server's time for a payment ([payment-overload.md](payment-overload.md)), and 8 µs for a fix ([earlier-time-breakdown.md](earlier-time-breakdown.md)).
 They were not fitted to a real overload. Each core is 20 to 40 times slower, so that about 1,000 payments a second saturate it. A saturated virtual second then takes one to two real ones.
 
 **The slowdown is not neutral.** Timers and rate limits keep their values, so periodic work weighs more, and batches are smaller, than on a real core.

@@ -166,3 +166,41 @@ The second was [a bug, since fixed](bugs/restore-misses-coin-behind-unsaved-reco
 Of 47,000 schedules from seed 50,010,000 on, run on a new commit every few minutes, one failed: 50055872 at 0c401d3. The check was wrong.
 A machine had a foreign disk during a failover, and got its own disk back after the failback. Its witness matched, so it served as a replaced process, in an epoch without a quorum.
 The check had identified that process by the disk at the failback, and now also does by the machine's witness (`TestDiskRestoredAfterAFailbackServesOnlyAsAStaleProcess`).
+
+## A million seeds with salts and signed results
+
+Seeds 80,000,000 to 80,999,999 ran at a7b22c52: 602,240 with 5 servers, 382,760 with 9 and 15,000 with 25. Four failed, all with five servers, and the next two sections have their causes.
+After two more changes to the wallet, seeds 81,000,000 to 81,049,999 passed at c05a03b1.
+One process with 26 workers took about 90 ms of CPU time for a seed. Processes with one worker each took about 60 ms, on a machine that ran other tests too.
+
+## A sole holder and a leading server among five
+
+Seeds 80124605, 80546627 and 80876936 never converge, and still fail. All have five servers and one cause. A model that had written none of the code traced them. Neither the product nor a check was changed.
+
+One server alone installs a payment's record. The faulty server leads a rebooting one two rounds ahead of all others, and later gets an empty disk.
+A fenced server [rejoins](../docs/voting.md) only once a recovery quorum of peers has not left its round, or the next. The holder and the leading server have left both, and nobody follows one server's word.
+
+By reasoning, no third correct peer can be in that position: the others follow two leading servers, and adopt a record that two hold. So the wait ends once two more peers run than the quorum needs.
+
+| Servers | Peers needed, if most are fenced | Peers without those two | Result |
+|---|---|---|---|
+| 5 | 3 | 2 | The coin never moves. `TestSoleHolderAndLeadingServerKeepFiveServersFenced` is the expected failure. |
+| 9 | 6 | 6 | It waits for all 9, as in [seed 41191255](simulator-lying-server.md#a-million-new-seeds). |
+| 25 | 18 | 22 | It waits with 20 servers running, and moves with 21. |
+
+`TestSoleHolderAndLeadingServerMakeFencedServersWaitForMorePeers` checks the last two rows. They are within the documented wait after 12 or more simultaneous reboots.
+
+**The attempt to refute that.** `TestRebootedVotersAdoptTheRecordOfASoleHolder` builds ten such histories for 9 and for 25 servers. They have up to three leading servers, rival votes, a rebooted holder, or wipes up to the rollback bound.
+With all servers running and no wallet, every server had the record 10 s later. So it was in five single runs with 25 servers in which the faulty one kept its disk and told one of the five lies.
+
+## A false alarm between damage and the failed sync
+
+Seed 80957008 fails the horizon check: "P has handled incarnation 3 of S4 and relies on it". The same model traced it, and a second one confirmed the trace against `store/async_load.go` and the daemon. The check is unchanged, so the seed still fails.
+
+A server with a slow disk starts on a snapshot with a corrupt segment. Its load finds the damage, which makes every later sync fail. Before the next sync, its catch-up ends and it begins to serve in memory.
+The check judges that state, which can never become durable: the server lacks an AN below its horizon.
+
+Meanwhile the server sent its peers only comparisons and pings, and answered wallets' polls. The daemon would not even do that, since it handles their packets only after a load without damage.
+The run was continued past the alarm. The sync failed 19 ms later, the server took incarnation 4 with horizon 0, and the coin was repaired 0.6 s after the alarm. The fleet then converged.
+
+**Not built:** the check could skip a server whose load has found damage.

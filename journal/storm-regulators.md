@@ -2,7 +2,7 @@
 
 ## Problem
 
-In [three full storms](time-breakdown.md), one relay sent its notices 9 s after the others, and once the target installed 57,000 coins a second for 12 s with an empty queue.
+In [three full storms](earlier-time-breakdown.md), one relay sent its notices 9 s after the others, and once the target installed 57,000 coins a second for 12 s with an empty queue.
 Both machines had 40 to 60% of their CPU time withheld.
 
 `internal/verify/settle/storm_test.go` reproduces this in virtual time. Each server has one core with service times, payments take 30% of it, and each wallet has one fractured coin.
@@ -58,9 +58,26 @@ That is the option which the table above rejects on paper. The probe does cost a
 | 68% | 99% in 19.4 s, and 194 coins left after 30 s | 99% in 10.4 s, and all in 11.7 s |
 | 75% | 6,028 coins left after 30 s | 99% in 20.7 s, and 20 coins left after 30 s |
 
-Payments had a p99 of 60 ms before and 76 after in the first row, and 1.4 s both times in the second, which was not traced. It has not run on a cluster.
+Payments had a p99 of 60 ms before and 76 after in the first row, and 1.4 s both times in the second, probably from [the gate](#a-storm-closed-the-payments-gate). It has not run on a cluster.
 A floor at a fraction of the best install rate was rejected on paper, because a target that is saturated from the start never shows a good rate.
 A later check found that the learned queue [outlasted its cause](late-fixes-check.md#a-target-kept-its-raised-limit).
+
+## A storm closed the payments' gate
+
+The first row's p99 later rose to 1.2 s. **Wrong guess: the allowance.** A bisection pointed at cheaper results, which could only have shifted the timing.
+A trace showed ten servers' sockets with a standing queue for 100 ms, after the pacers had overshot. Every gate then limited payments to 0.9 of their rate, and took 4 s to clear the refused ones.
+
+A gate should ignore a congestion in which repairs outnumber ballots. It counted repairs by their requests, and a pushed repair has none.
+It now also counts the tickets that its server issues, 13 for one repair. Counting the fixes that arrive was rejected, since anyone can send those.
+
+| Seed | Payment p99 before, ms | After | Healed before, s | After |
+|---|---|---|---|---|
+| 1, the test's | 1,280 | 114 | 9.1 | 9.7 |
+| 2 | 1,309 | 59 | 11.1 | 6.5 |
+| 3 | 36 | 35 | 9.8 | 10.9 |
+| 4 | 42 | 42 | 8.3 | 8.9 |
+
+The runs before also lack two unrelated changes. The test now limits that p99, and fails at 1,223 ms without this change alone.
 
 ## Polls
 
@@ -103,5 +120,30 @@ One run each, on 14 cores of a machine whose other 18 were busy. These do not co
 | `wipe-tenth` with 2.4 million coins | 8.6 s, on about 10 cores. The pacer held the rate, at a payment p99 of 61 ms against a quiet 14. A wallet takes 360 µs, of which hashes are an eighth. |
 | `phones-tenth` | 4.0 s: start-up 2.0, bulk 0.7 and tail 1.4. The tail was not traced. |
 
-**Built, and not merged:** a signal from the queue in front of the target's installer, which no link shows. On a cluster the allowance stayed at its cap of 130,000 coins, three times what the path needs,
-and votes waited up to 47 ms behind bursts of fixes. A fluid model and [one full storm](time-breakdown.md#a-limit-on-the-installers-queue) have tested it. It is on the branch `pipeline-installer-queue`.
+## The installer's queue
+
+No link shows the fixes that wait inside the target. On a cluster the allowance therefore stayed at its cap of 130,000 coins, three times what the path needs, and votes waited up to 47 ms behind bursts of fixes.
+An empty task now measures the wait of the verifiers and of the installer. Its minimum over 200 ms has the same limit as the links' queue, 35 ms.
+It acts only above the first allowance, since the release of deferred fixes fills that queue too.
+
+A model that checked the [fading of the learned queue](late-fixes-check.md#a-target-kept-its-raised-limit) found a second flaw. The learned queue also faded while its cause lasted,
+so the allowance never left its first value of 1,200 coins. It now fades only while the queue exceeds 1.5 times the learned one, which means that repairs have lengthened it.
+A constant delay never showed this, because a link takes it for a route within a second.
+
+`TestAllowanceKeepsATargetBusyBehindAShortQueue` is a fluid model of 30 s. The first change decides its first row, the second its last, and both the third.
+
+| Fixes wait for | Other traffic's queue | Capacity used, before | After | The fixes' own queue, before | After |
+|---|---|---|---|---|---|
+| The installer | None | 100% | 100% | 358 ms | 38 ms |
+| The links | None | 100% | 100% | 35 ms | 35 ms |
+| The installer | 360 to 440 ms | 1% | 87% | 0 | 99 ms |
+| The links | 360 to 440 ms | 1% | 24% | 0 | 10 ms |
+
+The last row still cycles: repairs fill the raised limit, the learned queue fades, and the allowance falls to its floor to learn it again.
+At a steady rate the two queues look the same, so only such a probe separates them.
+
+| Rejected on paper | Why |
+|---|---|
+| A floor in coins a second | The queue of a slower target would grow without a bound. |
+| Fading at a constant, slow rate | An ended queue would raise the limit for 10 s, and a lasting one would still be forgotten. |
+| Learning from any cut that leaves the queue unchanged | Each test must wait for twice the queue, which costs as much as the cycle. |

@@ -89,7 +89,7 @@ the redacting `Format` of an unexported field, so `%+v` of a `State` showed the 
 | `settle-partition`, which leaves 14 servers | Storm p99, ms, against a quiet 78 | 244, 266, 241 | 470, 498, 475 |
 | `settle-partition` | Last stalled payment, s | 0.12, 0.29, 0.13 | 0.85, 0.54, 0.95 |
 
-The host withheld more CPU time in most runs of 4fc1787, so the first three rows show no gain, only no loss. The storm's p99 in `storm-tenth` seemed higher, but [a later series](../docs/performance.md#voting-with-locks) showed no difference.
+The host withheld more CPU time in most runs of 4fc1787, so the first three rows show no gain, only no loss. The storm's p99 in `storm-tenth` seemed higher, but [a later series](earlier-one-machine-figures.md#voting-with-locks) showed no difference.
 
 With exactly 14 servers the p99 doubles. A lock adds one round trip of 50 ms. The rest is [loss](bugs/lost-ballot-on-14-servers.md): a payment now needs the ballots and replies of all 14, where it could miss one before.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"example.com/lodestone/wallet"
 )
@@ -87,6 +88,10 @@ func (w *Wallet) ReceivePayment(payment string, requiredCount int, idempotencyKe
 
 // ExportBackup returns the text for [RestoreWallet]. If passphrase is empty, whoever reads it can spend the coins.
 func (w *Wallet) ExportBackup(passphrase string) (string, error) {
-	text, err := w.getOpened().Backup(wallet.BackupOptions{Passphrase: passphrase})
-	return string(text), err
+	var text strings.Builder
+	err := w.getOpened().WriteBackup(context.Background(), &text, wallet.BackupOptions{Passphrase: passphrase})
+	if err != nil {
+		return "", err
+	}
+	return text.String(), nil
 }

@@ -11,8 +11,8 @@ type Receipt struct {
 	// ID is that of the receive in the history.
 	ID int64
 	// State is "paid" if the wallet has kept the price. It is "refunded" if only some coins were saved, and all of
-	// those are in Repayment. It is "withheld" if a copy or an earlier state of the wallet may have paid the change
-	// or refund that is due: Kept then includes that, and the user must settle with the payer.
+	// those are in Repayment. It is "withheld" if a coin is uncertain, or if a copy or an earlier state of the wallet
+	// may have paid the change or refund that is due. Kept then includes that, and the user must settle with the payer.
 	State string
 	// Kept is the amount to credit, once for each idempotency key.
 	Kept int64

@@ -80,13 +80,13 @@ func TestReplaysChangeNothing(t *testing.T) {
 	f := acquireFleet(t)
 	messages, history := f.recordCoinHistory()
 	current := history[len(history)-1]
-	getReports := func() (reports [fleet.ServerCount]quorum.Report) {
+	getStatuses := func() (reports [fleet.ServerCount]quorum.Report) {
 		for server := range reports {
 			reports[server] = f.getReport(server, current.Coin)
 		}
 		return reports
 	}
-	before := getReports()
+	before := getStatuses()
 
 	// A server can no longer open a frame under a spent coin's key, so each request is also sealed anew.
 	for _, m := range slices.Backward(messages) {
@@ -105,7 +105,7 @@ func TestReplaysChangeNothing(t *testing.T) {
 		}
 		f.sendRequest(m.server, m.request)
 	}
-	if after := getReports(); after != before {
+	if after := getStatuses(); after != before {
 		t.Errorf("reports after the replays = %+v, expected %+v", after, before)
 	}
 	f.waitUntilPassing(listServersExcept(), current)

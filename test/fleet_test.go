@@ -134,7 +134,7 @@ func (f *testFleet) killServers(servers ...int) {
 		servers = listServersExcept()
 	}
 	for _, index := range servers {
-		if _, err := f.FetchReport(f.t.Context(), index); err == nil {
+		if _, err := f.FetchStatus(f.t.Context(), index); err == nil {
 			f.t.Fatalf("server %d answers after it was killed", index)
 		}
 	}
@@ -144,11 +144,11 @@ func (f *testFleet) killServers(servers ...int) {
 func (f *testFleet) waitForStatus(index int, description string, predicate func(server.Status) bool) (status server.Status) {
 	f.t.Helper()
 	waitUntil(f.t, func() error {
-		report, err := f.FetchReport(f.t.Context(), index)
+		serverStatus, err := f.FetchStatus(f.t.Context(), index)
 		if err != nil {
 			return fmt.Errorf("server %d: %w", index, err)
 		}
-		if status = report.Node; !predicate(status) {
+		if status = serverStatus.Node; !predicate(status) {
 			return fmt.Errorf("server %d has status %+v, expected %s", index, status, description)
 		}
 		return nil

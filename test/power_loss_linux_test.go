@@ -144,7 +144,8 @@ func (w *testWallet) readImage(image *diskImage, key string) (balance wallet.Bal
 	requireNoError(t, err)
 	balance = opened.Balance()
 	balance.Suspect = 0 // It depends on which servers answered first.
-	_, hasKey = opened.FindOperation(key)
+	_, err = opened.OperationByKey(key)
+	hasKey = err == nil
 	requireNoError(t, opened.Close())
 	return balance, hasKey
 }

@@ -44,11 +44,11 @@ func (f *testFleet) wipeAndAwaitHeal(target, coinCount int) {
 }
 
 // sumRelayCounts returns the sum of getCount over the reports of relays.
-func (f *testFleet) sumRelayCounts(relays []localfleet.Relay, getCount func(*monitor.RelayReport) int) (sum int) {
+func (f *testFleet) sumRelayCounts(relays []localfleet.Relay, getCount func(*monitor.RelayStatus) int) (sum int) {
 	for _, relay := range relays {
-		report, err := monitor.FetchRelayReport(f.t.Context(), f.getRelayStatusAddress(relay))
+		status, err := monitor.FetchRelayStatus(f.t.Context(), f.getRelayStatusAddress(relay))
 		requireNoError(f.t, err)
-		sum += getCount(report)
+		sum += getCount(status)
 	}
 	return sum
 }
@@ -80,13 +80,13 @@ func TestRelaysCarryRepairsAndStopUnderLoad(t *testing.T) {
 			stopFunctions = append(stopFunctions, w.startRunning())
 		}
 		waitUntil(t, func() error {
-			if f.sumRelayCounts(relays, func(r *monitor.RelayReport) int { return r.Node.Gateway.Subscribers }) == 0 {
+			if f.sumRelayCounts(relays, func(r *monitor.RelayStatus) int { return r.Node.Gateway.Subscribers }) == 0 {
 				return errors.New("no relay has a subscriber")
 			}
 			return nil
 		})
 		f.wipeAndAwaitHeal(target, walletCount*coinsPerWallet)
-		if f.sumRelayCounts(relays, func(r *monitor.RelayReport) int { return int(r.Node.ForwardedFixes) }) == 0 {
+		if f.sumRelayCounts(relays, func(r *monitor.RelayStatus) int { return int(r.Node.ForwardedFixes) }) == 0 {
 			return errors.New("no relay has forwarded a fix")
 		}
 		return nil

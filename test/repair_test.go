@@ -117,7 +117,7 @@ func TestPausedIssuersDoNotDelayAFix(t *testing.T) {
 		fix := buildFix(target, coins[1], f.collectTickets(listServersExcept(target), target, coins[1]))
 		requireNoError(t, f.Pause(listServers(0, 11)...))
 		// SIGSTOP takes effect some time after it is sent.
-		if _, err := f.FetchReport(f.newContext(100*time.Millisecond), 10); err == nil {
+		if _, err := f.FetchStatus(f.newContext(100*time.Millisecond), 10); err == nil {
 			return errors.New("a paused server answers")
 		}
 		if result := f.sendRequest(target, fix).Results[0]; result != replica.ResultPass {

@@ -166,8 +166,7 @@ func TestConcurrentSendsDuringARestoreShareOneCheck(t *testing.T) {
 	f := acquireFleet(t)
 	original, p := f.newProxiedWallet()
 	original.mintCoins(coinCount)
-	backup, err := original.Backup(wallet.BackupOptions{})
-	requireNoError(t, err)
+	backup := original.createBackup(wallet.BackupOptions{})
 	restored := &testWallet{Wallet: original.Wallet, f: f, directory: t.TempDir()}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
@@ -181,6 +180,7 @@ func TestConcurrentSendsDuringARestoreShareOneCheck(t *testing.T) {
 	if _, err := wallet.Restore(ctx, restored.directory, backup, wallet.RestoreOptions{}); !errors.Is(err, context.Canceled) {
 		t.Fatalf("the restore ended with %v, expected it to be cancelled", err)
 	}
+	var err error
 	restored.Wallet, err = wallet.Open(t.Context(), restored.directory, wallet.Options{})
 	requireNoError(t, err)
 	defer restored.closeWallet()

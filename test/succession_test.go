@@ -90,9 +90,9 @@ func TestOperatorsAreReplacedUnderLoad(t *testing.T) {
 	f := acquireDisposableFleet(t)
 	first, offline := f.Description, f.newWallet()
 	offline.mintCoins(5)
-	backup, backupErr := offline.Backup(wallet.BackupOptions{})
+	backup := offline.createBackup(wallet.BackupOptions{})
 	export, exportErr := offline.ExportWatchOnly()
-	requireNoError(t, errors.Join(backupErr, exportErr))
+	requireNoError(t, exportErr)
 	offline.closeWallet()
 	// The last wallet runs, but makes no payment.
 	online := []*testWallet{f.newWallet(), f.newWallet(), f.newWallet(), f.newWallet()}
@@ -156,8 +156,7 @@ func TestReplacedServerWithAnOldFleetFileStops(t *testing.T) {
 func TestRestoreStartsOverAfterItLearnsASuccession(t *testing.T) {
 	f := acquireDisposableFleet(t)
 	first, original := f.Description, f.newWallet()
-	seed, err := original.Backup(wallet.BackupOptions{SeedOnly: true})
-	requireNoError(t, err)
+	seed := original.createBackup(wallet.BackupOptions{SeedOnly: true})
 	original.mintCoins(3)
 	f.replaceOperator(7)
 	countScanSteps := func(servers *fleet.Fleet) int64 {
@@ -177,8 +176,7 @@ func TestRestoreIgnoresAFleetThatIsOlderThanItsBackup(t *testing.T) {
 	f := createOwnFleet(t, localfleet.Create)
 	first := f.Description
 	f.signSuccession(7, fleet.GenerateIdentity())
-	backup, err := f.newWallet().Backup(wallet.BackupOptions{})
-	requireNoError(t, err)
+	backup := f.newWallet().createBackup(wallet.BackupOptions{})
 	directory := t.TempDir()
 	if _, err := wallet.Restore(f.newContext(2*time.Second), directory, backup, wallet.RestoreOptions{Fleet: first}); !errors.Is(err, wallet.ErrNoQuorum) {
 		t.Fatalf("the restore without servers ended with %v, expected no quorum", err)

@@ -47,7 +47,7 @@ func extractFleet(archivePath, directory string, options localfleet.Options, wal
 	return extracted, err
 }
 
-// Release 5d13407 wrote the archive. The payer minted coins 0 to 5, wrote its seed and backup, and paid
+// Release v0.1.0 wrote the archive. The payer minted coins 0 to 5, wrote its seed and backup, and paid
 // coin 0 (received by the shop and its copy), coin 1 (unclaimed) and coin 2 (pending in the shop, with 12 votes).
 func TestVersion1PaymentsSeedsAndBackupsStillWork(t *testing.T) {
 	f := createOwnFleet(t, extractVersion1Fleet)

@@ -20,7 +20,7 @@ func (w *testWallet) requireHealthy(coinCount int) {
 	}
 }
 
-// Release 3ef1663 wrote the archive. The owner minted 6 coins, server 7 wrote
+// Release v0.2.0 wrote the archive. The owner minted 6 coins, server 7 wrote
 // a snapshot and was wiped, and the owner minted 2 more and repaired all.
 func TestVersion2ServerDataOpensWhole(t *testing.T) {
 	const target = 7

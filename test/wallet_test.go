@@ -3,6 +3,7 @@
 package test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -46,12 +47,17 @@ func (f *testFleet) createWallet(description *fleet.Fleet) *testWallet {
 	w.Wallet, err = wallet.Create(f.t.Context(), w.directory, description, wallet.Options{})
 	requireNoError(f.t, err)
 	f.t.Cleanup(w.closeWallet)
-	text, err := w.Backup(wallet.BackupOptions{SeedOnly: true})
-	requireNoError(f.t, err)
-	backup, err := walletstore.ParseBackup(text, "")
+	backup, err := walletstore.ParseBackup(w.createBackup(wallet.BackupOptions{SeedOnly: true}), "")
 	requireNoError(f.t, err)
 	w.seed = backup.Seed
 	return w
+}
+
+func (w *testWallet) createBackup(options wallet.BackupOptions) []byte {
+	w.f.t.Helper()
+	var text bytes.Buffer
+	requireNoError(w.f.t, w.WriteBackup(w.f.t.Context(), &text, options))
+	return text.Bytes()
 }
 
 func (w *testWallet) closeWallet() {
@@ -146,7 +152,7 @@ func (w *testWallet) cancelPayments(coinCount int, expected wallet.Outcome) {
 
 func (w *testWallet) resumeTransfers(coinCount int, expected wallet.Outcome) {
 	w.f.t.Helper()
-	result, err := w.Resume(w.f.newContext(longTimeout))
+	result, err := w.Resume(w.f.newContext(longTimeout), wallet.ResumeRequest{})
 	w.checkTransfer(result, err, coinCount, expected)
 }
 

@@ -180,7 +180,7 @@ func (f *valuedFleet) testFalseValues(t *testing.T) {
 
 func (f *valuedFleet) testOutdatedWallets(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description, 500), f.createWallet(t, f.first)
-	backup := must(payee.Backup(wallet.BackupOptions{}))
+	backup := createBackup(payee, wallet.BackupOptions{})
 	result := must(payee.Receive(t.Context(), wallet.ReceiveRequest{Payment: sendAmount(t, payer, 500)}))
 	requireEqual(t, "saved amount and unit", [2]any{result.Saved, result.Unit}, [2]any{500, dollar})
 	directory := t.TempDir()
@@ -252,7 +252,7 @@ func (f *valuedFleet) testRefund(t *testing.T) {
 
 func (f *valuedFleet) testKeyAfterGap(t *testing.T) {
 	payer, payee := f.createWallet(t, f.Description, 20), f.createWallet(t, f.Description, 5, 5)
-	backup := must(payee.Backup(wallet.BackupOptions{}))
+	backup := createBackup(payee, wallet.BackupOptions{})
 	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 20), Amount: 15, IdempotencyKey: "order"}
 	change := must(payee.Receive(t.Context(), request)).Change
 	must(payer.Receive(t.Context(), wallet.ReceiveRequest{Payment: change.Payment}))

@@ -33,7 +33,7 @@ func (w *Wallet) MarkReported(ids ...OperationID) error {
 		storedIDs[index] = uint64(id)
 	}
 	_, err := (&call{wallet: w}).run(context.Background(), func(wake func()) *operation.Call {
-		return w.operations.StartReport(storedIDs, wake)
+		return w.operations.StartMarkReported(storedIDs, wake)
 	})
 	return err
 }

@@ -27,7 +27,7 @@ type answerLog struct {
 	answerTimes, serviceTimes [fleet.ServerCount]atomic.Int64
 	// requestTime is when a wallet of the host last sent a request.
 	requestTime atomic.Int64
-	// probeTime is when a short call last sent a probe.
+	// probeTime is when a call last sent a probe.
 	probeTime atomic.Int64
 	// follower is told the fleet sequence of each answer.
 	follower *walletnet.Follower
@@ -53,7 +53,8 @@ func (l *answerLog) ObserveReply(server coin.ServerIndex, _ *wire.Request, reply
 	}
 }
 
-// claimProbe reports whether the short call that began at startTime may send a probe. It shares the answers to any that was sent since.
+// claimProbe reports whether a call that counts the answers from startTime may send a probe.
+// It shares the answers to any that was sent since.
 func (l *answerLog) claimProbe(startTime time.Time) bool {
 	last := l.probeTime.Load()
 	return last < int64(startTime.Sub(processStartTime)) && l.probeTime.CompareAndSwap(last, int64(time.Since(processStartTime)))
@@ -91,7 +92,12 @@ func startDiagnosis(timeout time.Duration, prober *client.Client, connection *wa
 		prober.Watch([]client.Claim{{Version: coin.Version{Generation: 1}}}, probeDuration, func([]client.CoinStatus, error) {})
 	}
 	if timeout > probeDuration {
-		d.probeTimer = time.AfterFunc(timeout-probeDuration, sendProbe)
+		// Calls that end within minSilence/2 of each other share a probe.
+		d.probeTimer = time.AfterFunc(timeout-probeDuration+minSilence/2, func() {
+			if answers.claimProbe(d.startTime.Add(timeout - probeDuration)) {
+				sendProbe()
+			}
+		})
 	} else if timeout >= minSilence && answers.requestTime.Load() != 0 {
 		// A short call can lie between two requests of an earlier transfer that it awaits, and those go only to the servers that have not answered.
 		d.probeTimer = time.AfterFunc(timeout/2, func() {

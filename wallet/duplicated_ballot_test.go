@@ -62,30 +62,52 @@ func forwardStream(accepted net.Conn, serverAddress string) {
 	_, _ = io.Copy(dialed, accepted)
 }
 
-// The transport sends each ballot on both paths. The datagrams create the
-// record, so the replies over TCP say that the servers already had it.
-func TestBallotsThatTheTransportDuplicatesWithholdNoChange(t *testing.T) {
-	payer, payee := createDollarWallet(t, 20), createDollarWallet(t, 5)
-	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 20), Amount: 15, IdempotencyKey: "order"}
+// reopenBehindFirewall reopens w so that its transport sends the next ballots on both UDP and TCP.
+// It returns the number of datagrams that have reached the servers.
+func (w *testWallet) reopenBehindFirewall(t *testing.T) *atomic.Int32 {
 	var datagramCount atomic.Int32
-	path := filepath.Join(payee.directory, walletstore.FleetFileName)
+	path := filepath.Join(w.directory, walletstore.FleetFileName)
 	description := must(fleet.Load(path))
 	for index, server := range description.Servers {
 		description.Servers[index].Address = startStatelessFirewall(t, server.Address, &datagramCount)
 	}
 	requireError(t, os.WriteFile(path, description.Encode(), 0o600), nil)
-	payee.reopen(t)
+	w.reopen(t)
 
 	// The transport tries TCP for a server that has been silent for 150 ms.
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	_, _ = payee.Check(ctx, wallet.CheckRequest{})
+	_, _ = w.Check(ctx, wallet.CheckRequest{})
 	time.Sleep(110 * time.Millisecond)
+	return &datagramCount
+}
 
+// The datagrams create the record, so the replies over TCP say that the servers already had it.
+func TestBallotsThatTheTransportDuplicatesWithholdNoChange(t *testing.T) {
+	payer, payee := createDollarWallet(t, 20), createDollarWallet(t, 5)
+	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 20), Amount: 15, IdempotencyKey: "order"}
+	datagramCount := payee.reopenBehindFirewall(t)
 	result := must(payee.Receive(t.Context(), request))
 	if result.IsWithheld || result.IsRepeat || result.Change == nil || datagramCount.Load() == 0 {
 		t.Fatalf("result is %+v after %d datagrams, expected a new receive with change", result, datagramCount.Load())
 	}
 	change := must(payer.Receive(t.Context(), wallet.ReceiveRequest{Payment: result.Change.Payment}))
 	requireEqual(t, "received change", change.Saved, 5)
+}
+
+// The payment has three coins, so that the two copies draw equal salts with a probability below 2^-35.
+func TestCopyWhoseTransportDuplicatesBallotsPaysNoSecondChange(t *testing.T) {
+	payer, original := createDollarWallet(t, 20, 20, 20), createDollarWallet(t, 5)
+	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 60), Amount: 55, IdempotencyKey: "order"}
+	snapshot := original.copyDirectory(t)
+	requireEqual(t, "change of the original", must(original.Receive(t.Context(), request)).Change.Amount, 5)
+	requireEqual(t, "whether the snapshot has a gap", snapshot.Gap().IsOpen, false)
+
+	datagramCount := snapshot.reopenBehindFirewall(t)
+	result := must(snapshot.Receive(t.Context(), request))
+	if !result.IsWithheld || !result.IsRepeat || result.Change != nil || datagramCount.Load() == 0 {
+		t.Fatalf("result is %+v after %d datagrams, expected a repeat without change", result, datagramCount.Load())
+	}
+	requireEqual(t, "saved amount", result.Saved, 60)
+	requireEqual(t, "whether the snapshot has a gap", snapshot.Gap().IsOpen, true)
 }

@@ -23,7 +23,7 @@ import (
 // "host" received 10 coins and sent 2; alice has a pending receive, and carol's account is closed and exported.
 type releaseFixture string
 
-var releaseFixtures = []releaseFixture{"testdata/release-23ae138", "testdata/release-4fc1787"}
+var releaseFixtures = []releaseFixture{"testdata/release-v0.3.0", "testdata/release-v0.4.0"}
 
 func (f releaseFixture) readFile(name string) []byte {
 	return must(os.ReadFile(filepath.Join(string(f), name)))
@@ -81,7 +81,7 @@ func TestWalletAndBackupOfEarlierReleasesOpenWhole(t *testing.T) {
 			actual := must(w.History(wallet.HistoryQuery{})).Operations
 			requireEqual(t, "operation count", len(actual), len(history.Operations))
 			for index, expected := range history.Operations {
-				expected.IsUndelivered = actual[index].IsUndelivered // 23ae138 lacks that field.
+				expected.IsUndelivered = actual[index].IsUndelivered // v0.3.0 lacks that field.
 				if !reflect.DeepEqual(actual[index], expected) {
 					t.Errorf("%s: operation is %+v, expected %+v", fixture, actual[index], expected)
 				}

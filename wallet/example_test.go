@@ -1,6 +1,7 @@
 package wallet_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -106,8 +107,8 @@ func ExampleWallet_Run() {
 func ExampleRestore() {
 	ctx := context.Background()
 	w := createWallet(0)
-	backup, err := w.Backup(wallet.BackupOptions{})
-	if err != nil {
+	var backup bytes.Buffer
+	if err := w.WriteBackup(ctx, &backup, wallet.BackupOptions{}); err != nil {
 		log.Panic(err)
 	}
 	if _, err := w.Mint(ctx, wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: 4}); err != nil {
@@ -115,7 +116,7 @@ func ExampleRestore() {
 	}
 	w.Close()
 
-	report, err := wallet.Restore(ctx, createDirectory(), backup, wallet.RestoreOptions{})
+	report, err := wallet.Restore(ctx, createDirectory(), backup.Bytes(), wallet.RestoreOptions{})
 	if err != nil {
 		log.Panic(err)
 	}

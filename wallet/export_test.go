@@ -9,7 +9,7 @@ import (
 	"fmt"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/capacity"
 	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
@@ -42,7 +42,7 @@ func (w *Wallet) StoreIntentWithoutOperation(payment *Payment) error {
 // FillBacklog fills the empty backlog of w's host, until empty is called.
 func (w *Wallet) FillBacklog() (empty func(), err error) {
 	limiter := &w.host.connection.Limiter
-	return func() { limiter.Complete(int(admission.TransferLimit)) }, limiter.Admit(int(admission.TransferLimit), admission.TransferLimit)
+	return func() { limiter.Complete(int(capacity.TransferLimit)) }, limiter.Reserve(int(capacity.TransferLimit), capacity.TransferLimit)
 }
 
 // GetSeed returns the seed.
@@ -51,7 +51,7 @@ func (w *Wallet) GetSeed() *coin.Seed { return &w.store.Seed }
 // StoreReceiveWithoutDigest stores a pending receive of payment without a key, as version 2 of the data did.
 // The coins before firstOpenIndex are saved. The wallet must be reopened.
 func (w *Wallet) StoreReceiveWithoutDigest(payment *Payment, firstOpenIndex int) error {
-	change := operation.Change{Started: &operation.Record{Kind: operation.KindReceive, ReportState: operation.ReportDue}}
+	change := operation.Change{Started: &operation.Record{Kind: operation.KindReceive, ResultState: operation.ResultDue}}
 	for index, offer := range payment.buildOffers() {
 		item := operation.Coin{Version: offer.Version, Status: operation.StatusSaved}
 		if index >= firstOpenIndex {
@@ -71,7 +71,7 @@ func (w *Wallet) StoreMint(ctx context.Context, key ed25519.PrivateKey, count in
 	digest := sha256.Sum256(fmt.Append(nil, count))
 	record := &operation.Record{Kind: operation.KindMint, Key: idempotencyKey, RequestDigest: digest[:operation.DigestSize]}
 	if idempotencyKey == "" {
-		record.ReportState = operation.ReportDue
+		record.ResultState = operation.ResultDue
 	}
 	change := operation.Change{Started: record}
 	for _, offer := range w.signMints(key, ids) {

@@ -29,7 +29,7 @@ func TestCreateAndRestoreKeepALinkedFleetFile(t *testing.T) {
 	published := append([]byte("# Published by the operators.\n"), localFleet.Description.Encode()...)
 	directory, requireUnchanged := createDirectoryWithLink(t, "fleet.toml", published)
 	w := createWalletIn(directory, 1)
-	backup := must(w.Backup(wallet.BackupOptions{}))
+	backup := createBackup(w, wallet.BackupOptions{})
 	requireError(t, w.Close(), nil)
 	requireUnchanged()
 

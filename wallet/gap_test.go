@@ -66,7 +66,7 @@ func waitForOwnedCount(t *testing.T, w *wallet.Wallet, expected int) {
 func TestRestoredCoinsAreSentAndRotatedOnlyWithConsent(t *testing.T) {
 	for _, options := range []wallet.BackupOptions{{}, {SeedOnly: true}} {
 		original, payee := createTestWallet(t, 6), createTestWallet(t, 2)
-		backup := must(original.Backup(options))
+		backup := createBackup(original, options)
 		claimed, voided := sendCoins(t, original.Wallet, 2).Payment, sendCoins(t, original.Wallet, 1).Payment
 		w := restoreBackup(t, backup)
 		requireGap(t, w.Wallet, wallet.GapRestore, true, 6)
@@ -129,7 +129,7 @@ func TestOnlyACopyOfTheDatabaseBeginsAGap(t *testing.T) {
 
 func TestConfirmedMoveKeepsAnEarlierGap(t *testing.T) {
 	payer := createTestWallet(t, 3)
-	w := restoreBackup(t, must(createTestWallet(t, 2).Backup(wallet.BackupOptions{})))
+	w := restoreBackup(t, createBackup(createTestWallet(t, 2), wallet.BackupOptions{}))
 	receivePayment(t, w.Wallet, sendCoins(t, payer.Wallet, 3).Payment)
 	moved := openTestWallet(t, w.takeSnapshot(t))
 	requireGap(t, moved.Wallet, wallet.GapCopy, true, 5)
@@ -241,7 +241,7 @@ func TestOpeningCompletesTheGapsOfAnEarlierProcess(t *testing.T) {
 func TestWrongKeyFileHidesNoCopy(t *testing.T) {
 	copied := createTestWallet(t, 1).takeSnapshot(t)
 	path := filepath.Join(copied, "wallet.key")
-	key, otherKey := must(os.ReadFile(path)), must(createTestWallet(t, 0).Backup(wallet.BackupOptions{SeedOnly: true}))
+	key, otherKey := must(os.ReadFile(path)), createBackup(createTestWallet(t, 0), wallet.BackupOptions{SeedOnly: true})
 	requireError(t, os.WriteFile(path, otherKey, 0o600), nil)
 	_, err := wallet.Open(t.Context(), copied, wallet.Options{})
 	requireError(t, err, wallet.ErrCorrupt)
@@ -268,7 +268,7 @@ func TestMovedHostSearchesForNoWallet(t *testing.T) {
 
 func TestRunningWalletNoticesTheClaimOfARestoredCoin(t *testing.T) {
 	original := createTestWallet(t, 3)
-	backup := must(original.Backup(wallet.BackupOptions{}))
+	backup := createBackup(original, wallet.BackupOptions{})
 	payment, w := sendCoins(t, original.Wallet, 2).Payment, restoreBackup(t, backup)
 	receivePayment(t, createTestWallet(t, 0).Wallet, payment)
 	startRun(t, w.Run)

@@ -154,7 +154,7 @@ func convertOperation(operation *walletstore.Operation) Operation {
 	converted := Operation{
 		ID: OperationID(operation.ID), Kind: OperationKind(operation.Kind.String()), Time: operation.Time,
 		IdempotencyKey: operation.Key, DistinctCoins: operation.CountCoins(), Servers: listServers(operation.Servers),
-		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime, IsUndelivered: operation.ReportState >= walletstore.DeliveryDue,
+		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime, IsUndelivered: operation.ResultState >= walletstore.DeliveryDue,
 		AlreadyReceived: amounts[walletstore.StatusAdopted],
 		Pending:         amounts[walletstore.StatusOpen],
 		Saved:           amounts[walletstore.StatusSaved],

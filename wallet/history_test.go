@@ -51,12 +51,12 @@ func requireHistoryAddsUp(t *testing.T, w *wallet.Wallet, expectedCount int) {
 
 func TestPaymentIDsDoNotRepeatAfterARestoreOrRollback(t *testing.T) {
 	original := createTestWallet(t, 10)
-	backup, rolledBack := must(original.Backup(wallet.BackupOptions{})), original.copyDirectory(t)
+	backup, rolledBack := createBackup(original, wallet.BackupOptions{}), original.copyDirectory(t)
 	var staleIDs []wallet.OperationID
 	for range 3 {
 		staleIDs = append(staleIDs, sendCoins(t, original.Wallet, 1).ID)
 	}
-	for _, w := range []*testWallet{rolledBack, restoreBackup(t, backup), restoreBackup(t, must(original.Backup(wallet.BackupOptions{SeedOnly: true})))} {
+	for _, w := range []*testWallet{rolledBack, restoreBackup(t, backup), restoreBackup(t, createBackup(original, wallet.BackupOptions{SeedOnly: true}))} {
 		must(w.Check(t.Context(), wallet.CheckRequest{})) // The previous copy has rotated the coins.
 		rotateRestoredCoins(t, w.Wallet)
 		for range 5 {
@@ -153,7 +153,7 @@ func TestForwardReaderMissesNoConcurrentOperation(t *testing.T) {
 
 func TestHistoryAddsUpToTheBalance(t *testing.T) {
 	w, other := createTestWallet(t, 10), createTestWallet(t, 0)
-	backup, twin := must(w.Backup(wallet.BackupOptions{})), w.copyDirectory(t)
+	backup, twin := createBackup(w, wallet.BackupOptions{}), w.copyDirectory(t)
 	claimed := sendCoins(t, w.Wallet, 2)
 	requireEqual(t, "claim time before the claim", must(w.Operation(claimed.ID)).ClaimTime, time.Time{})
 	receivePayment(t, other.Wallet, claimed.Payment)

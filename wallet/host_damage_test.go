@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -33,6 +35,53 @@ func TestRecoverWalletReplacesADamagedOne(t *testing.T) {
 	requireEqual(t, "wallet count", host.WalletCount(), 2)
 	bob := rotateRestoredCoins(t, must(host.Wallet("bob")))
 	receivePayment(t, must(host.Wallet("alice")), sendCoins(t, bob, 5).Payment)
+}
+
+func TestRecoverWalletReplacesOneWhoseDamageOnlyTheRestoreMeets(t *testing.T) {
+	// So many keys give the index more leaves than a load reads.
+	const coinCount, keyCount = 2000, 800
+	directory, payer := createDirectory(), createTestWallet(t, 2*coinCount).Wallet
+	host := createTestHost(t, directory)
+	bob := must(host.CreateWallet(t.Context(), "bob"))
+	receivePayment(t, bob, sendCoins(t, payer, coinCount).Payment)
+	for key := range keyCount {
+		must(bob.Send(t.Context(), wallet.SendRequest{Count: 1, IdempotencyKey: strconv.Itoa(key)}))
+	}
+	requireError(t, host.Close(), nil)
+	path, indexPrefix := filepath.Join(directory, "wallet.db"), []byte{0, 0, 0, 0, 4}
+	data := must(os.ReadFile(path))
+	// The restore finds this payment, which data lacks, and adds it to the index.
+	host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+	receivePayment(t, must(host.Wallet("bob")), sendCoins(t, payer, coinCount).Payment)
+	requireError(t, host.Close(), nil)
+	const pageSize = 4096
+	for offset := 0; offset < len(data); offset += pageSize {
+		if bytes.Count(data[offset:offset+pageSize], indexPrefix) < 10 {
+			continue
+		}
+		damagedData := slices.Clone(data)
+		damagedData[offset+100] ^= 1
+		requireError(t, os.WriteFile(path, damagedData, 0o600), nil)
+		host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+		loaded, loadErr := host.Wallet("bob")
+		recovered, err := host.RecoverWallet(t.Context(), "bob")
+		requireError(t, err, nil)
+		requireEqual(t, "owned coins", recovered.Balance().Owned, 2*coinCount-keyCount)
+		// Damage that neither the load nor the restore meets stays, and fails a later lookup.
+		if recovered != loaded {
+			for key := range keyCount {
+				_, err := recovered.OperationByKey(strconv.Itoa(key))
+				if err != nil && !errors.Is(err, wallet.ErrKeyReused) {
+					t.Fatalf("error of key %d is %v, expected none or wallet.ErrKeyReused", key, err)
+				}
+			}
+		}
+		requireError(t, host.Close(), nil)
+		if loadErr == nil && recovered != loaded {
+			return
+		}
+	}
+	t.Error("no damaged leaf of the index was met only by the restore")
 }
 
 func TestRecoveredWalletRepeatsItsKeyedSend(t *testing.T) {
@@ -100,7 +149,7 @@ func TestRestoreCreatesTheKeyFileOfADamagedWallet(t *testing.T) {
 	w.Wallet = must(wallet.Open(t.Context(), w.directory, wallet.Options{}))
 	must(w.Send(t.Context(), laterRequest))
 
-	_, err := wallet.Restore(t.Context(), olderDirectory, must(w.Backup(wallet.BackupOptions{})), wallet.RestoreOptions{})
+	_, err := wallet.Restore(t.Context(), olderDirectory, createBackup(w, wallet.BackupOptions{}), wallet.RestoreOptions{})
 	requireError(t, err, wallet.ErrCorrupt)
 	damaged, err := wallet.OpenDamaged(t.Context(), olderDirectory, wallet.Options{})
 	requireError(t, err, nil)

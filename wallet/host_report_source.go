@@ -13,6 +13,6 @@ func (h *Host) openReportSource() {
 	network := h.connection.GetBulkNetwork()
 	config := network.BuildConfig(reportClientID, coin.Seed(generateSecret()))
 	// A client without coins then seals its frames under the host's HPKE secret, which no tenant has.
-	config.Host, config.Observer, config.SharesDatagrams = storelessHost{network}, &h.answers, true
+	config.Driver, config.Observer, config.SharesDatagrams = storelessDriver{network}, &h.answers, true
 	h.reportSource.Store(client.NewReportSource(config))
 }

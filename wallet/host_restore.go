@@ -32,6 +32,15 @@ func RestoreHost(ctx context.Context, directory string, input io.Reader, options
 // An existing wallet is treated as outdated, so a sent coin that its payee has passed on may count as [Operation.Uncertain].
 func (h *Host) RecoverWallet(ctx context.Context, id string) (*Wallet, error) {
 	defer h.signalRestore()
+	w, err := h.attemptRecovery(ctx, id)
+	if errors.Is(err, ErrCorrupt) {
+		// The restore was the first to meet the damage, so only the next attempt replaces the wallet.
+		return h.attemptRecovery(ctx, id)
+	}
+	return w, err
+}
+
+func (h *Host) attemptRecovery(ctx context.Context, id string) (*Wallet, error) {
 	w, err := h.createWallet(ctx, id, true)
 	if errors.Is(err, ErrExists) {
 		if w, err = h.Wallet(id); err == nil {

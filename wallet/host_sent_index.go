@@ -60,14 +60,14 @@ func (x *sentIndex) addWallet(w *Wallet) {
 	}
 }
 
-// accountHost implements client.Host for an open account.
-type accountHost struct {
-	clientHost
+// accountDriver implements client.Driver for an open account.
+type accountDriver struct {
+	clientDriver
 	wallet *Wallet
 }
 
 // Append stores entries, and then tells the payers of the coins that they save.
-func (a accountHost) Append(entries []client.Entry, done func(error)) {
+func (a accountDriver) Append(entries []client.Entry, done func(error)) {
 	w := a.wallet
 	claims := w.host.sentCoins.applyEntries(w.store.GetNumber(), entries)
 	w.operations.Append(entries, done)

@@ -84,17 +84,17 @@ func countDescriptors() int {
 }
 
 // fetchReport returns the status of server. It retries after a timeout, which an overloaded machine causes, until ctx ends.
-func fetchReport(ctx context.Context, server int) *monitor.Report {
+func fetchStatus(ctx context.Context, server int) *monitor.Status {
 	for {
-		if report, err := localFleet.FetchReport(ctx, server); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-			return must(report, err)
+		if status, err := localFleet.FetchStatus(ctx, server); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return must(status, err)
 		}
 	}
 }
 
 // hasSecrets reports whether server has the secrets of at least coinCount coins.
 func hasSecrets(ctx context.Context, server, coinCount int) bool {
-	counts := fetchReport(ctx, server).Node.Coins
+	counts := fetchStatus(ctx, server).Node.Coins
 	return counts.Coins-counts.WithoutNumber >= coinCount
 }
 

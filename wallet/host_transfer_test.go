@@ -112,7 +112,7 @@ func TestTransferIsWholeOrAbsentAfterACrashAtEveryWrite(t *testing.T) {
 		startRun(t, host.Run)
 	}
 	for _, host := range hostsByState {
-		_, isStored := must(host.Wallet("payer")).FindOperation(request.IdempotencyKey)
+		isStored := hasOperation(must(host.Wallet("payer")), request.IdempotencyKey)
 		expected := map[bool]string{false: "1500 250", true: "250 1500"}[isStored]
 		waitUntil(t, "the accounts have "+expected,
 			func() bool { return formatBalances(host, "payer", "payee") == expected })
@@ -122,7 +122,7 @@ func TestTransferIsWholeOrAbsentAfterACrashAtEveryWrite(t *testing.T) {
 
 func requireWholeRepeat(t *testing.T, host *wallet.Host, request wallet.TransferRequest) {
 	t.Helper()
-	_, isStored := must(host.Wallet("payer")).FindOperation(request.IdempotencyKey)
+	isStored := hasOperation(must(host.Wallet("payer")), request.IdempotencyKey)
 	result := must(host.Transfer(t.Context(), request))
 	requireEqual(t, "repeat and change", fmt.Sprint(result.IsRepeat, result.Change), fmt.Sprint(isStored, 250))
 	requireEqual(t, "balances", formatBalances(host, "payer", "payee"), "250 1500")

@@ -53,7 +53,8 @@ func findRestoreID(key string, named RestoreID) RestoreID {
 	return named
 }
 
-// OperationByKey returns the operation that holds the idempotency key, or else the newest with it. The error to expect is [ErrNotFound].
+// OperationByKey returns the operation that holds the idempotency key, or else the newest with it.
+// The error to expect is [ErrNotFound].
 func (w *Wallet) OperationByKey(key string) (Operation, error) {
 	operations, err := w.store.ListOperationsByKey(key)
 	if len(operations) == 0 {
@@ -63,12 +64,6 @@ func (w *Wallet) OperationByKey(key string) (Operation, error) {
 		return convertOperation(operations[index]), nil
 	}
 	return convertOperation(operations[len(operations)-1]), nil
-}
-
-// FindOperation is [Wallet.OperationByKey] that reports false after any error.
-func (w *Wallet) FindOperation(key string) (Operation, bool) {
-	operation, err := w.OperationByKey(key)
-	return operation, err == nil
 }
 
 // ListTemporaryOperations returns, oldest first, the operations whose key starts with [TemporaryKeyPrefix]. A

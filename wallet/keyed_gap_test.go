@@ -12,7 +12,7 @@ import (
 func TestGapRefusesAnUnknownKeyUnlessItIsNewer(t *testing.T) {
 	original := createTestWallet(t, 10)
 	must(original.Send(t.Context(), wallet.SendRequest{Count: 1, IdempotencyKey: "stored"}))
-	backup, earlierKey := must(original.Backup(wallet.BackupOptions{})), original.GenerateIdempotencyKey()
+	backup, earlierKey := createBackup(original, wallet.BackupOptions{}), original.GenerateIdempotencyKey()
 	w := restoreBackup(t, backup)
 	requireError(t, must(w.Rotate(t.Context(), wallet.RotateRequest{Restored: true, IdempotencyKey: "rotate"})).Err(),
 		nil)
@@ -43,7 +43,7 @@ func TestGapRefusesAnUnknownKeyUnlessItIsNewer(t *testing.T) {
 func TestMobileWalletAcceptsOnlyNewKeysAfterAGap(t *testing.T) {
 	original := createTestWallet(t, 2)
 	phone := must(mobile.RestoreWallet(createDirectory(),
-		string(must(original.Backup(wallet.BackupOptions{}))), "", ""))
+		string(createBackup(original, wallet.BackupOptions{})), "", ""))
 	defer func() { requireError(t, phone.Suspend(), nil) }()
 	requireEqual(t, "rotated count", must(phone.RotateRestoredCoins()), 2)
 	requireErrorCode[string](t, "outcome_unknown")(phone.SendCoins(1, original.GenerateIdempotencyKey()))
@@ -56,9 +56,8 @@ func TestMobileWalletAcceptsOnlyNewKeysAfterAGap(t *testing.T) {
 }
 
 func TestEveryCopyReportsAReceiveUnderItsKeyAndNoOther(t *testing.T) {
-	var payer *testWallet
-	var backup []byte
-	var payment *wallet.Payment
+	payer, original := createTestWallet(t, 2), createTestWallet(t, 0)
+	backup, payment := createBackup(original, wallet.BackupOptions{}), sendCoins(t, payer.Wallet, 2).Payment
 	receive := func(w *testWallet, key string) wallet.TransferResult {
 		return must(w.Receive(t.Context(), wallet.ReceiveRequest{Payment: payment, IdempotencyKey: key}))
 	}
@@ -68,26 +67,19 @@ func TestEveryCopyReportsAReceiveUnderItsKeyAndNoOther(t *testing.T) {
 		requireEqual(t, "saved count, already received count and IsRepeat",
 			fmt.Sprint(result.Saved, result.AlreadyReceived, result.IsRepeat), expected)
 	}
-	// The copies learn from the servers that the record was there, and the restored wallet from its history.
-	// A retransmitted ballot hides that hint by design, so only IsRepeat may need another set of wallets.
-	waitUntil(t, "both copies report a repeat", func() bool {
-		payer = createTestWallet(t, 2)
-		original := createTestWallet(t, 0)
-		backup, payment = must(original.Backup(wallet.BackupOptions{})), sendCoins(t, payer.Wallet, 2).Payment
-		twin, directory := original.copyDirectory(t), createDirectory()
-		requireError(t, os.CopyFS(directory, os.DirFS(original.directory)), nil)
-		older := openTestWallet(t, directory)
-		requireEqual(t, "whether the copy has a gap", older.Gap().IsOpen, true)
-		requireResult(twin, "order", "2 0 false")
-		waitUntil(t, "all servers hold the record",
-			func() bool { return must(twin.Repair(t.Context(), wallet.RepairRequest{})).Healthy == 2 })
-		first, second := receive(original, "order"), receive(older, "order")
-		requireEqual(t, "saved and already received counts of both copies",
-			fmt.Sprint(first.Saved, first.AlreadyReceived, second.Saved, second.AlreadyReceived), "2 0 2 0")
-		requireEqual(t, "restored count of the original, which has no gap", original.Balance().Restored, 0)
-		requireEqual(t, "restored count of the older copy", older.Balance().Restored, 2)
-		return first.IsRepeat && second.IsRepeat
-	})
+	twin, directory := original.copyDirectory(t), createDirectory()
+	requireError(t, os.CopyFS(directory, os.DirFS(original.directory)), nil)
+	older := openTestWallet(t, directory)
+	requireEqual(t, "whether the copy has a gap", older.Gap().IsOpen, true)
+	requireResult(twin, "order", "2 0 false")
+	waitUntil(t, "all servers hold the record",
+		func() bool { return must(twin.Repair(t.Context(), wallet.RepairRequest{})).Healthy == 2 })
+	requireResult(original, "order", "2 0 false")
+	// The search of the older copy may have found the coins by now, so its result may be a repeat.
+	result := receive(older, "order")
+	requireEqual(t, "saved and already received counts", fmt.Sprint(result.Saved, result.AlreadyReceived), "2 0")
+	requireEqual(t, "restored count of the original, which has no gap", original.Balance().Restored, 0)
+	requireEqual(t, "restored count of the older copy", older.Balance().Restored, 2)
 	restored := restoreBackup(t, backup)
 	requireResult(restored, "other", "0 2 false")
 	requireResult(restored, "", "0 2 false")

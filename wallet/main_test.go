@@ -1,8 +1,10 @@
 package wallet_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log"
 	"os"
 	"path/filepath"
@@ -86,4 +88,21 @@ func createWallet(coinCount int) *wallet.Wallet { return createWalletIn(createDi
 func wipeServer(server int) {
 	must(0, errors.Join(localFleet.Kill(server), os.RemoveAll(localFleet.GetDataDirectory(server))))
 	startServers()
+}
+
+// backupWriter is a *wallet.Wallet, or a fixture that embeds one.
+type backupWriter interface {
+	WriteBackup(ctx context.Context, output io.Writer, options wallet.BackupOptions) error
+}
+
+// createBackup returns the text that w.WriteBackup writes.
+func createBackup(w backupWriter, options wallet.BackupOptions) []byte {
+	var text bytes.Buffer
+	must(0, w.WriteBackup(context.Background(), &text, options))
+	return text.Bytes()
+}
+
+func hasOperation(w *wallet.Wallet, idempotencyKey string) bool {
+	_, err := w.OperationByKey(idempotencyKey)
+	return err == nil
 }

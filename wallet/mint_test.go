@@ -55,22 +55,22 @@ func TestMintReplacesTheIDsThatAnotherHasWon(t *testing.T) {
 
 func TestLostIDsStayPendingUntilARepeatHasTheKey(t *testing.T) {
 	loser, _ := createLosingMint(t, "")
-	resumed := must(loser.Resume(t.Context()))
+	resumed := must(loser.Resume(t.Context(), wallet.ResumeRequest{}))
 	requireEqual(t, "pending and lost coins of the resume", [2]int{resumed.Pending, resumed.LostIDs}, [2]int{2, 2})
 	requireError(t, resumed.Err(), wallet.ErrNoQuorum)
 	loser.reopen(t)
 
 	request := buildMintRequest(3, "")
 	request.KeyPath = filepath.Join(t.TempDir(), "deleted")
-	keyless := must(loser.Mint(t.Context(), request))
-	requireOutcomes(t, keyless, "[pending pending saved]")
-	requireEqual(t, "mention of the key file", strings.Contains(keyless.Err().Error(), request.KeyPath), true)
+	withoutKey := must(loser.Mint(t.Context(), request))
+	requireOutcomes(t, withoutKey, "[pending pending saved]")
+	requireEqual(t, "mention of the key file", strings.Contains(withoutKey.Err().Error(), request.KeyPath), true)
 	runWithoutQuorum(t, func(ctx context.Context) {
 		requireOutcomes(t, must(loser.Mint(ctx, buildMintRequest(3, ""))), "[pending pending saved]")
 	})
 
 	requireOutcomes(t, must(loser.Mint(t.Context(), buildMintRequest(3, ""))), "[saved saved saved]")
-	requireOutcomes(t, must(loser.Resume(t.Context())), "[]")
+	requireOutcomes(t, must(loser.Resume(t.Context(), wallet.ResumeRequest{})), "[]")
 	requireHistoryAddsUp(t, loser.Wallet, 3)
 }
 
@@ -89,9 +89,9 @@ func TestRestoredWalletDoesNotReplaceLostIDsAgain(t *testing.T) {
 	for _, isLossKnown := range []bool{false, true} {
 		original, _ := createLosingMint(t, "batch")
 		if isLossKnown {
-			must(original.Resume(t.Context()))
+			must(original.Resume(t.Context(), wallet.ResumeRequest{}))
 		}
-		backup := must(original.Backup(wallet.BackupOptions{}))
+		backup := createBackup(original, wallet.BackupOptions{})
 		requireOutcomes(t, must(original.Mint(t.Context(), buildMintRequest(3, "batch"))), "[saved saved saved]")
 		restored := restoreBackup(t, backup)
 		repeat := must(restored.Mint(t.Context(), buildMintRequest(3, "batch")))
@@ -144,7 +144,7 @@ func TestInvalidMintNamesTheMintKey(t *testing.T) {
 	w := createTestWallet(t, 0)
 	requireError(t, w.StoreMint(t.Context(), fleet.GenerateMintKey(), 1, ""), nil)
 	w.reopen(t)
-	err := must(w.Resume(t.Context())).Err()
+	err := must(w.Resume(t.Context(), wallet.ResumeRequest{})).Err()
 	requireError(t, err, wallet.ErrUnknownCoin)
 	requireEqual(t, "mention of the mint key", strings.Contains(err.Error(), "the mint key was replaced"), true)
 }

@@ -138,7 +138,7 @@ func TestPendingReceiveWithoutAKeyIsReportedOnce(t *testing.T) {
 func TestPaymentThatACopyCancelledIsNotClaimed(t *testing.T) {
 	payer := createTestWallet(t, 3)
 	sent := sendCoins(t, payer.Wallet, 2)
-	backup, rolledBack := must(payer.Backup(wallet.BackupOptions{})), payer.copyDirectory(t)
+	backup, rolledBack := createBackup(payer, wallet.BackupOptions{}), payer.copyDirectory(t)
 	requireOutcomes(t, must(payer.Cancel(t.Context(), wallet.CancelRequest{PaymentID: sent.ID})), "[saved saved]")
 	requireEqual(t, "claimed count", must(rolledBack.Check(t.Context(), wallet.CheckRequest{})).Claimed, 0)
 	for _, w := range []*testWallet{rolledBack, restoreBackup(t, backup)} {
@@ -193,7 +193,7 @@ func TestResumeEndsAVersion2IntentOfAFinishedOperation(t *testing.T) {
 	requireError(t, shop.StoreIntentWithoutOperation(sendCoins(t, payer.Wallet, 1).Payment), nil)
 	shop.reopen(t)
 	requireOutcomes(t, must(payer.Cancel(t.Context(), wallet.CancelRequest{All: true})), "[saved]")
-	requireOutcomes(t, must(shop.Resume(t.Context())), "[taken]")
+	requireOutcomes(t, must(shop.Resume(t.Context(), wallet.ResumeRequest{})), "[taken]")
 	requireEqual(t, "incoming count", shop.Balance().Incoming, 0)
 }
 

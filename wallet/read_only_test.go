@@ -26,7 +26,7 @@ func TestReadOnlyWalletIsReadAndBackedUpButNeverChanged(t *testing.T) {
 	requireError(t, err, wallet.ErrLocked)
 	requireError(t, w.Close(), nil)
 	// Opening the copy begins a gap, and opening the earlier release's directory converts it.
-	earlier, fleetFile := copyFiles("testdata/release-23ae138/shop"), "testdata/release-23ae138/fleet.toml"
+	earlier, fleetFile := copyFiles("testdata/release-v0.3.0/shop"), "testdata/release-v0.3.0/fleet.toml"
 	requireError(t, os.WriteFile(filepath.Join(earlier, "fleet.toml"), must(os.ReadFile(fleetFile)), 0o600), nil)
 	for _, directory := range []string{w.directory, copyFiles(w.directory), earlier} {
 		before := digestFiles(directory)

@@ -65,7 +65,7 @@ func (w *Wallet) repairHeldCoins(ctx context.Context, request RepairRequest) (re
 		reportProgress(request.OnProgress, done, total)
 	}
 	diagnosis := w.startDiagnosis(ctx, w.countCoins())
-	repaired, err := awaitResult(ctx, w.countCoins(), func(timeout time.Duration, done func(client.RepairReport, error)) client.Cancel {
+	repaired, err := awaitResult(ctx, w.countCoins(), func(timeout time.Duration, done func(client.RepairResult, error)) client.Cancel {
 		return w.client.Repair(convertIDs(request.Coins), timeout, publishProgress, done)
 	})
 	report.Fixed = repaired.FixedCount

@@ -81,9 +81,9 @@ func createRestored(ctx context.Context, config walletstore.Config, input io.Rea
 	case errors.Is(err, ErrExists):
 		err = prepareExisting(ctx, config, backup, options)
 	case errors.Is(err, walletstore.ErrKeyFileMissing):
-		keylessConfig := config
-		keylessConfig.Key = &backup.Key
-		err = prepareExisting(ctx, keylessConfig, backup, options)
+		configWithKey := config
+		configWithKey.Key = &backup.Key
+		err = prepareExisting(ctx, configWithKey, backup, options)
 	}
 	if err != nil {
 		return nil, err

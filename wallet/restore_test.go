@@ -12,9 +12,9 @@ import (
 
 func TestRestoreRefusesADirectoryWithAnOlderCopy(t *testing.T) {
 	original, directory := createTestWallet(t, 3), createDirectory()
-	older := must(original.Backup(wallet.BackupOptions{}))
+	older := createBackup(original, wallet.BackupOptions{})
 	must(original.Send(t.Context(), wallet.SendRequest{Count: 1, IdempotencyKey: "order"}))
-	newer := must(original.Backup(wallet.BackupOptions{}))
+	newer := createBackup(original, wallet.BackupOptions{})
 	for range 2 {
 		must(wallet.Restore(t.Context(), directory, older, wallet.RestoreOptions{}))
 	}
@@ -23,7 +23,7 @@ func TestRestoreRefusesADirectoryWithAnOlderCopy(t *testing.T) {
 }
 
 func TestRepeatedRestoreAppliesItsPassphrase(t *testing.T) {
-	backup, directory := must(createTestWallet(t, 0).Backup(wallet.BackupOptions{})), createDirectory()
+	backup, directory := createBackup(createTestWallet(t, 0), wallet.BackupOptions{}), createDirectory()
 	for _, passphrase := range []string{"", "secret"} {
 		must(wallet.Restore(t.Context(), directory, backup, wallet.RestoreOptions{Passphrase: passphrase}))
 	}
@@ -32,7 +32,7 @@ func TestRepeatedRestoreAppliesItsPassphrase(t *testing.T) {
 }
 
 func TestRestoreIntoAnOccupiedDirectoryReturnsErrExists(t *testing.T) {
-	backup, encrypted, hosted := must(createTestWallet(t, 0).Backup(wallet.BackupOptions{})), createDirectory(), createDirectory()
+	backup, encrypted, hosted := createBackup(createTestWallet(t, 0), wallet.BackupOptions{}), createDirectory(), createDirectory()
 	must(0, must(wallet.Create(t.Context(), encrypted, localFleet.Description, wallet.Options{Passphrase: "other"})).Close())
 	must(0, createTestHost(t, hosted).Close())
 	for _, directory := range []string{encrypted, hosted} {

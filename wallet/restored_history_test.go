@@ -18,7 +18,7 @@ func TestRestoredHistoryTellsWhatBecameOfEachPayment(t *testing.T) {
 		sends = append(sends, sendCoins(t, payer.Wallet, 1))
 		requireEqual(t, "sent count", payer.Balance().Sent, id+1)
 	}
-	backup := must(payer.Backup(wallet.BackupOptions{}))
+	backup := createBackup(payer, wallet.BackupOptions{})
 	cancelPayment := func(send wallet.SendResult) {
 		requireError(t, must(payer.Cancel(t.Context(), wallet.CancelRequest{PaymentID: send.ID})).Err(), nil)
 	}
@@ -33,7 +33,7 @@ func TestRestoredHistoryTellsWhatBecameOfEachPayment(t *testing.T) {
 	shop.WaitIdle()
 
 	restored := restoreBackup(t, backup)
-	for _, w := range []*testWallet{restored, restoreBackup(t, must(restored.Backup(wallet.BackupOptions{})))} {
+	for _, w := range []*testWallet{restored, restoreBackup(t, createBackup(restored, wallet.BackupOptions{}))} {
 		for index, expected := range []string{"0 1 1", "1 0 0", "0 1 0", "0 1 0", "0 1 0"} {
 			operation := must(w.Operation(sends[index].ID))
 			requireEqual(t, fmt.Sprint("saved, taken and uncertain of payment ", index), fmt.Sprint(operation.Saved, operation.Taken, operation.Uncertain), expected)
@@ -63,7 +63,7 @@ func TestRestoredCancelCallsOnlyAProvenClaimCertain(t *testing.T) {
 	requireError(t, must(shop.Rotate(t.Context(), wallet.RotateRequest{Coins: must(payer.Operation(cancelled.ID)).Coins})).Err(), nil)
 
 	restored := must(restoreHost(t, backup).Wallet("payer"))
-	requireOutcomes(t, must(restored.Resume(t.Context())), "[taken taken]")
+	requireOutcomes(t, must(restored.Resume(t.Context(), wallet.ResumeRequest{})), "[taken taken]")
 	must(restored.ResumeRestore(t.Context(), nil))
 	for id, expected := range map[wallet.OperationID]string{cancelled.ID: "1 1 false", claimed.ID: "1 0 true"} {
 		send := must(restored.Operation(id))
@@ -90,9 +90,9 @@ func TestReceiveDuringARestoreProvesNoClaimOfAnEarlierSend(t *testing.T) {
 
 func TestHistoryTellsAReaderThatItsCursorIsMissing(t *testing.T) {
 	original := createTestWallet(t, 2)
-	older := must(original.Backup(wallet.BackupOptions{}))
+	older := createBackup(original, wallet.BackupOptions{})
 	unread := sendCoins(t, original.Wallet, 1).ID
-	newer := must(original.Backup(wallet.BackupOptions{}))
+	newer := createBackup(original, wallet.BackupOptions{})
 	cursor := sendCoins(t, rotateRestoredCoins(t, restoreBackup(t, older).Wallet), 1).ID
 	restored := restoreBackup(t, newer)
 	must(restored.History(wallet.HistoryQuery{After: unread}))

@@ -17,7 +17,7 @@ func TestRestoreIntoAnExistingDirectoryAddsTheLostKeys(t *testing.T) {
 	must(w.Send(t.Context(), request))
 	requireError(t, errors.Join(w.Close(), existing.Close(), os.WriteFile(path, older, 0o600)), nil)
 
-	backup := must(openTestWallet(t, w.directory).Backup(wallet.BackupOptions{}))
+	backup := createBackup(openTestWallet(t, w.directory), wallet.BackupOptions{})
 	must(wallet.Restore(t.Context(), existing.directory, backup, wallet.RestoreOptions{}))
 	_, err := openTestWallet(t, existing.directory).Send(t.Context(), request)
 	requireError(t, err, wallet.ErrKeyReused)
@@ -25,7 +25,7 @@ func TestRestoreIntoAnExistingDirectoryAddsTheLostKeys(t *testing.T) {
 
 func TestRestoreKeepsTheDatabaseOfALostKeyFile(t *testing.T) {
 	w, request := createTestWallet(t, 10), wallet.SendRequest{Count: 3, IdempotencyKey: "invoice-1"}
-	seed, first := must(w.Backup(wallet.BackupOptions{SeedOnly: true})), must(w.Send(t.Context(), request))
+	seed, first := createBackup(w, wallet.BackupOptions{SeedOnly: true}), must(w.Send(t.Context(), request))
 	requireError(t, errors.Join(w.Close(), os.Remove(filepath.Join(w.directory, "wallet.key"))), nil)
 	report := must(wallet.Restore(t.Context(), w.directory, seed, wallet.RestoreOptions{Fleet: localFleet.Description}))
 	requireEqual(t, "sent coins", report.Balance.Sent, 3)
@@ -60,7 +60,7 @@ func TestRefusedRestoreCreatesNoKeyFile(t *testing.T) {
 	w := createTestWallet(t, 10)
 	retired := w.copyDirectory(t)
 	must(w.Send(t.Context(), wallet.SendRequest{Count: 3, IdempotencyKey: "invoice-1"}))
-	backup := must(w.Backup(wallet.BackupOptions{}))
+	backup := createBackup(w, wallet.BackupOptions{})
 	requireError(t, errors.Join(retired.Close(), os.Remove(filepath.Join(retired.directory, "wallet.key"))), nil)
 	_, err := wallet.Restore(t.Context(), retired.directory, backup, wallet.RestoreOptions{})
 	requireError(t, err, wallet.ErrExists)
@@ -70,7 +70,7 @@ func TestRefusedRestoreCreatesNoKeyFile(t *testing.T) {
 
 func TestRestoreEncryptsTheKeyFileOfAKeptDatabase(t *testing.T) {
 	w := createTestWallet(t, 1)
-	backup := must(w.Backup(wallet.BackupOptions{}))
+	backup := createBackup(w, wallet.BackupOptions{})
 	requireError(t, errors.Join(w.Close(), os.Remove(filepath.Join(w.directory, "wallet.key"))), nil)
 	must(wallet.Restore(t.Context(), w.directory, backup, wallet.RestoreOptions{Passphrase: "correct horse"}))
 	_, err := wallet.Open(t.Context(), w.directory, wallet.Options{})

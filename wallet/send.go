@@ -7,7 +7,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/capacity"
 	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletstore"
@@ -133,14 +133,14 @@ func (w *Wallet) runSend(ctx context.Context, request SendRequest, peer *operati
 	for _, id := range request.Coins {
 		ids = append(ids, coin.ID(id))
 	}
-	limiter, admittedCost := &w.host.connection.Limiter, 0
-	defer func() { limiter.Complete(admittedCost) }()
-	// The client admits the transfers, because they outlast their calls. A repeat needs no admission.
+	limiter, reservedCost := &w.host.connection.Limiter, 0
+	defer func() { limiter.Complete(reservedCost) }()
+	// The client reserves capacity for the transfers, because they outlast their calls. A repeat needs none.
 	c := call{wallet: w, coinCount: count, approve: func(ctx context.Context, _ *operation.Call) error {
-		if err := limiter.Admit(admission.ComputeCost(count), admission.SendLimit); err != nil {
+		if err := limiter.Reserve(capacity.ComputeCost(count), capacity.SendLimit); err != nil {
 			return err
 		}
-		admittedCost = admission.ComputeCost(count)
+		reservedCost = capacity.ComputeCost(count)
 		if err := w.checkPayoutCoins(ctx); err != nil {
 			return err
 		}

@@ -126,7 +126,7 @@ func countWalletStreams(ctx context.Context) int {
 	var counts [fleet.ServerCount]int
 	var reports sync.WaitGroup
 	for server := range counts {
-		reports.Go(func() { counts[server] = fetchReport(ctx, server).WalletStreams })
+		reports.Go(func() { counts[server] = fetchStatus(ctx, server).WalletStreams })
 	}
 	reports.Wait()
 	total := 0

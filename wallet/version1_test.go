@@ -12,7 +12,7 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-// Release 5d13407 wrote testdata/version1: an encrypted wallet with a pending receive, an unclaimed
+// Release v0.1.0 wrote testdata/version1: an encrypted wallet with a pending receive, an unclaimed
 // payment and a coin that a copy spent; its backup; and its output of history and list.
 func TestVersion1DirectoryAndBackupOpenWhole(t *testing.T) {
 	const passphrase = "correct horse"

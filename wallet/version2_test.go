@@ -13,7 +13,7 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-// Release 3ef1663 wrote testdata/version2: a wallet with its backup and its output of history and balance;
+// Release v0.2.0 wrote testdata/version2: a wallet with its backup and its output of history and balance;
 // and a killed host with its backup, each of whose wallets received 10 coins and sent 2. Their fleet does not exist.
 func readVersion2Fixture(name string) []byte { return must(os.ReadFile("testdata/version2/" + name)) }
 

@@ -90,10 +90,10 @@ type Wallet struct {
 	restoreFailure *restoreFailure
 }
 
-// clientHost implements client.Host and engine.RelayHost.
-type clientHost struct {
+// clientDriver implements client.Driver and engine.RelayDriver.
+type clientDriver struct {
 	group.Network
-	engine.RelayHost
+	engine.RelayDriver
 	*operation.Machine
 }
 
@@ -112,12 +112,12 @@ func (w *Wallet) connectClient(clientID uint32, entries iter.Seq[client.Entry]) 
 	h := w.host
 	w.repairs.wallet = w
 	config := h.connection.BuildConfig(clientID, w.store.Seed)
-	config.Host = clientHost{h.connection, h.connection, &w.operations}
+	config.Driver = clientDriver{h.connection, h.connection, &w.operations}
 	config.Observer = walletObserver{&h.answers, &w.repairs}
 	config.ForEach = runInParallel
 	if h.database.IsHost && !w.isPayout {
 		network := walletnet.AccountNetwork{Connection: h.connection}
-		config.Host = accountHost{clientHost{network, h.connection, &w.operations}, w}
+		config.Driver = accountDriver{clientDriver{network, h.connection, &w.operations}, w}
 		config.Observer = hostedObserver{walletObserver{&h.answers, &w.repairs}}
 		w.client = client.NewAccount(config, h.group.Load(), clientID, entries)
 		h.sentCoins.addWallet(w)

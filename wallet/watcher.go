@@ -28,7 +28,7 @@ func openWatcher(servers *fleet.Fleet) (*watcher, error) {
 		return nil, err
 	}
 	w, config := &watcher{connection: connection}, connection.BuildConfig(0, generateSecret())
-	config.Host, config.Observer, config.ForEach = storelessHost{connection}, &w.answers, runInParallel
+	config.Driver, config.Observer, config.ForEach = storelessDriver{connection}, &w.answers, runInParallel
 	w.answers.follower = walletnet.NewFollower("", servers, connection.SetFleet)
 	w.client = client.New(config, nil)
 	receiver.Store(w.client)
@@ -41,10 +41,10 @@ func (w *watcher) close() error {
 	return w.connection.Close()
 }
 
-// storelessHost implements client.Host for a Client without coins.
-type storelessHost struct{ group.Network }
+// storelessDriver implements client.Driver for a Client without coins.
+type storelessDriver struct{ group.Network }
 
-func (storelessHost) Append(_ []client.Entry, done func(error)) {
+func (storelessDriver) Append(_ []client.Entry, done func(error)) {
 	if done != nil {
 		go done(nil)
 	}

@@ -47,13 +47,12 @@ func (r *roleProcesses) sendSignal(name string, signal syscall.Signal) {
 
 // stopServerProcess sends SIGSTOP to the server that the role name supervises.
 func (r *roleProcesses) stopServerProcess(name string) {
-	paths, _ := filepath.Glob("/proc/[0-9]*/status")
+	// A scan of all processes can outlast the phase on a busy machine.
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", r.processes[name].Pid))
 	for _, path := range paths {
-		if status, _ := os.ReadFile(path); strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", r.processes[name].Pid)) {
-			processID, err := strconv.Atoi(filepath.Base(filepath.Dir(path)))
-			if err != nil || syscall.Kill(processID, syscall.SIGSTOP) != nil {
-				break
-			}
+		children, _ := os.ReadFile(path)
+		processID, err := strconv.Atoi(strings.TrimSpace(string(children)))
+		if err == nil && syscall.Kill(processID, syscall.SIGSTOP) == nil {
 			return
 		}
 	}

@@ -90,7 +90,8 @@ func TestRunWithSleepingWalletsAndAColdVolume(t *testing.T) {
 	r, _ := runWorkload(t, func(w *workload.Workload) {
 		addRegions(w)
 		w.Sleep, w.NATTimeout = workload.Sleep{SuspendedFraction: 0.8, AwakeDuration: 0.5}, 30
-		// The snapshot precedes a prelude, and its files take 2.4 s to read.
+		// The snapshot precedes a prelude. Its coins alone take 1.56 s to read; the size of its log depends on timing.
+		w.Coins = 4000
 		restore := &w.Faults[restoreIndex]
 		restore.StaleChanges, restore.StartDelay, restore.ReadRate = 200, 1, 0.1
 		w.Faults[wakeIndex].WakeRate, w.Faults[wakeIndex].Duration = 10, 1

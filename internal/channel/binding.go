@@ -50,7 +50,7 @@ func (b *Binding) NewSession(keyCoin coin.ID, number coin.AuthenticityNumber, no
 	frame = append(append(frame, kindBound), nonce[:]...)
 	frame = append(binary.LittleEndian.AppendUint32(frame, uint32(keyCoin)), b.encapsulatedKey...)
 	requestKey, replyKey := number.DeriveBoundKeys(&b.secret)
-	return Session{nonce, replyKey}, sealRequest(frame, requestKey, plaintext)
+	return Session{requestNonce: nonce, replyKey: replyKey}, sealRequest(frame, requestKey, plaintext)
 }
 
 // NewCoinlessSession is NewPublicKeySession under b. Each request has keys of its own.
@@ -58,7 +58,7 @@ func (b *Binding) NewCoinlessSession(nonce Nonce, plaintext []byte) (Session, []
 	frame := make([]byte, 0, publicKeyHeaderSize+len(plaintext)+tagSize)
 	frame = append(append(append(frame, kindCoinless), nonce[:]...), b.encapsulatedKey...)
 	requestKey, replyKey := padNonce(nonce).DeriveBoundKeys(&b.secret)
-	return Session{nonce, replyKey}, sealRequest(frame, requestKey, plaintext)
+	return Session{requestNonce: nonce, replyKey: replyKey}, sealRequest(frame, requestKey, plaintext)
 }
 
 // padNonce returns what stands for the AN in the keys of a request without a key coin.
@@ -150,5 +150,5 @@ func (c *BindingCache) openBoundRequest(buffer, frame []byte, number coin.Authen
 		defer c.mutex.Unlock()
 		c.storeSecret(bindingID(encapsulatedKey), secret)
 	}
-	return Session{Nonce(frame[1:nonceEnd]), replyKey}, plaintext, nil
+	return Session{requestNonce: Nonce(frame[1:nonceEnd]), replyKey: replyKey}, plaintext, nil
 }

@@ -10,6 +10,7 @@
 //	bound request       6 | nonce (12) | key coin (4) | encapsulated key (32) | ChaCha20-Poly1305 ciphertext
 //	bound, without coin 7 | nonce (12) | encapsulated key (32) | ChaCha20-Poly1305 ciphertext
 //	to a separate relay 8 | nonce (12) | key coin (4) | expiry (4) | salt (12) | ChaCha20-Poly1305 ciphertext
+//	reply to kind 5     9 | request ID (4) | SipHash-2-4 of the request's nonce and the plaintext (8) | plaintext
 //
 // The request ID is the start of the request's nonce. A request's associated
 // data is its header; a reply's is the request's nonce.
@@ -42,6 +43,7 @@ const (
 	kindBound        = 6
 	kindCoinless     = 7
 	kindRelaySession = 8
+	kindSignedReply  = 9
 )
 
 const (
@@ -53,7 +55,7 @@ const (
 
 	// MaxRequestOverhead is the most that a request frame adds to its plaintext, in bytes.
 	MaxRequestOverhead = boundHeaderSize + chacha20poly1305.Overhead
-	// ReplyOverhead is what a reply frame adds to its plaintext, in bytes.
+	// ReplyOverhead is the most that a reply frame adds to its plaintext, in bytes.
 	ReplyOverhead = replyHeaderSize + chacha20poly1305.Overhead
 )
 
@@ -77,6 +79,8 @@ func (n Nonce) GetRequestID() RequestID { return RequestID(binary.LittleEndian.U
 type Session struct {
 	requestNonce Nonce
 	replyKey     [32]byte
+	// isTicketKeyed means that the replies are signed, and not encrypted.
+	isTicketKeyed bool
 }
 
 // Header is the unauthenticated start of a request frame.
@@ -143,7 +147,8 @@ func NewKeyedSession(keyCoin coin.ID, number coin.AuthenticityNumber, nonce Nonc
 	frame := make([]byte, 0, keyedHeaderSize+len(plaintext)+chacha20poly1305.Overhead)
 	frame = append(append(frame, byte(KindKeyed)), nonce[:]...)
 	frame = binary.LittleEndian.AppendUint32(frame, uint32(keyCoin))
-	return Session{nonce, number.DeriveReplyKey()}, sealRequest(frame, number.DeriveRequestKey(), plaintext)
+	session := Session{requestNonce: nonce, replyKey: number.DeriveReplyKey()}
+	return session, sealRequest(frame, number.DeriveRequestKey(), plaintext)
 }
 
 // OpenKeyedRequest opens frame with number and appends its plaintext to buffer, or returns ErrUnauthenticated.
@@ -156,12 +161,15 @@ func OpenKeyedRequest(buffer, frame []byte, number coin.AuthenticityNumber) (Ses
 	if err != nil {
 		return Session{}, nil, err
 	}
-	return Session{header.Nonce, number.DeriveReplyKey()}, plaintext, nil
+	return Session{requestNonce: header.Nonce, replyKey: number.DeriveReplyKey()}, plaintext, nil
 }
 
 // SealReply returns the reply frame for plaintext. nonce must be new for each
 // call, since a replayed request may get a different answer.
 func (s *Session) SealReply(nonce Nonce, plaintext []byte) []byte {
+	if s.isTicketKeyed {
+		return s.signReply(plaintext)
+	}
 	// The associated data shares the frame's allocation, so that s does not escape to the heap.
 	associated := append(make([]byte, 0, len(nonce)+ReplyOverhead+len(plaintext)), s.requestNonce[:]...)
 	frame := append(append(append(associated[len(nonce):], kindReply), s.requestNonce[:4]...), nonce[:]...)
@@ -190,6 +198,9 @@ func (s *Session) OpenReply(buffer, frame []byte) ([]byte, error) {
 	}
 	if len(frame) == requestIDEnd && frame[0] == kindUnknownKey {
 		return nil, ErrUnknownKey
+	}
+	if s.isTicketKeyed {
+		return s.verifyReply(buffer, frame)
 	}
 	if len(frame) < ReplyOverhead || frame[0] != kindReply {
 		return nil, ErrUnauthenticated

@@ -104,10 +104,14 @@ func TestRequestAndReplyRoundTrip(t *testing.T) {
 		if opened, err := walletSession.OpenReply(nil, reply); err != nil || !bytes.Equal(opened, plaintext) {
 			t.Errorf("%s: reply = %q, %v, expected %q", name, opened, err, plaintext)
 		}
-		if bytes.Contains(request, plaintext) || bytes.Contains(reply, plaintext) {
-			t.Errorf("%s: a frame contains its plaintext", name)
+		isSigned, replyOverhead := name == "ticket keyed", ReplyOverhead
+		if isSigned {
+			replyOverhead = MinReplyOverhead
 		}
-		if len(request) > len(plaintext)+MaxRequestOverhead || len(reply) != len(plaintext)+ReplyOverhead {
+		if bytes.Contains(request, plaintext) || bytes.Contains(reply, plaintext) != isSigned {
+			t.Errorf("%s: expected the plaintext only in the reply to a ticket-keyed fix", name)
+		}
+		if len(request) > len(plaintext)+MaxRequestOverhead || len(reply) != len(plaintext)+replyOverhead {
 			t.Errorf("%s: frames of %d and %d bytes disagree with the declared overheads", name, len(request), len(reply))
 		}
 	}

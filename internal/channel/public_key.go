@@ -63,5 +63,5 @@ func exportSession(nonce Nonce, export func(context string, length int) ([]byte,
 	if err != nil {
 		return Session{}, fmt.Errorf("export reply key: %w", err)
 	}
-	return Session{nonce, [32]byte(replyKey)}, nil
+	return Session{requestNonce: nonce, replyKey: [32]byte(replyKey)}, nil
 }

@@ -56,7 +56,7 @@ func NewRelaySession(token *RelayToken, secret *RelaySecret, nonce Nonce, plaint
 	frame := make([]byte, 0, relayHeaderSize+len(plaintext)+tagSize)
 	frame = append(append(append(frame, kindRelaySession), nonce[:]...), token[:]...)
 	requestKey, replyKey := deriveDirectionKeys(*secret)
-	return Session{nonce, replyKey}, sealRequest(frame, requestKey, plaintext)
+	return Session{requestNonce: nonce, replyKey: replyKey}, sealRequest(frame, requestKey, plaintext)
 }
 
 // ParseRelayHeader returns the unauthenticated start of a result of NewRelaySession, or false if frame is not one.
@@ -81,7 +81,7 @@ func (k *RelayKey) OpenRequest(buffer, frame []byte, fleetSequence uint8) (Sessi
 	if err != nil {
 		return Session{}, nil, err
 	}
-	return Session{header.Nonce, replyKey}, plaintext, nil
+	return Session{requestNonce: header.Nonce, replyKey: replyKey}, plaintext, nil
 }
 
 // deriveDirectionKeys returns the two keys of the channel with secret.

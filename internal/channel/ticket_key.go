@@ -51,7 +51,8 @@ func NewTicketKeyedSession(shares *Shares, nonce Nonce, plaintext []byte) (Sessi
 	frame = binary.LittleEndian.AppendUint32(frame, uint32(shares.Version.Generation))
 	frame = binary.LittleEndian.AppendUint32(frame, uint32(shares.Issuers))
 	requestKey, replyKey := shares.deriveKeys()
-	return Session{nonce, replyKey}, sealRequest(frame, requestKey, plaintext)
+	session := Session{requestNonce: nonce, replyKey: replyKey, isTicketKeyed: true}
+	return session, sealRequest(frame, requestKey, plaintext)
 }
 
 // OpenTicketKeyedRequest opens frame with the shares that its Header names, and appends
@@ -63,7 +64,7 @@ func OpenTicketKeyedRequest(buffer, frame []byte, shares *Shares) (Session, []by
 	}
 	requestKey, replyKey := shares.deriveKeys()
 	plaintext, err := openRequest(buffer, frame, ticketKeyedHeaderSize, requestKey)
-	return Session{header.Nonce, replyKey}, plaintext, err
+	return Session{requestNonce: header.Nonce, replyKey: replyKey, isTicketKeyed: true}, plaintext, err
 }
 
 // IsTicketKeyed reports whether frame has the kind of a fix under key shares.

@@ -18,12 +18,12 @@ func newTestShares() *Shares {
 	return shares
 }
 
-// The vectors come from Python's hashlib and cryptography.
+// The vectors come from Python's hashlib and cryptography, and from OpenSSL's SipHash.
 func TestTicketKeyedFramesMatchGoldenVectors(t *testing.T) {
 	session, request := NewTicketKeyedSession(newTestShares(), Nonce{2}, []byte("request"))
 	for expected, frame := range map[string][]byte{
 		"0502000000000000000000000053bc000007000000fe3f0000a881409037bbf210a506975d13e562c4778c414075e3ba": request,
-		"0302000000030000000000000000000000eaddf8b706fda5cbce1b23152e8fba3c6c1062989d":                     session.SealReply(Nonce{3}, []byte("reply")),
+		"0902000000115d9063975e29fc7265706c79": session.SealReply(Nonce{3}, []byte("reply")),
 	} {
 		if actual := hex.EncodeToString(frame); actual != expected {
 			t.Errorf("frame = %s, expected %s", actual, expected)

@@ -63,10 +63,11 @@ func (l Locked) IsReserved(version coin.Version) bool {
 }
 
 // ReceiveReserving is Receive that reserves the held versions, atomically with its new intents if it has any.
-func (l Locked) ReceiveReserving(offers []Offer, held []coin.Version, key string, timeout time.Duration,
+// With mayRepay, a copy of the wallet that uses the same key gets other memos.
+func (l Locked) ReceiveReserving(offers []Offer, held []coin.Version, key string, mayRepay bool, timeout time.Duration,
 	done func([]TransferResult, error),
 ) Cancel {
-	return l.client.transfers.ReceiveReserving(offers, held, key, timeout, done)
+	return l.client.transfers.ReceiveReserving(offers, held, key, mayRepay, timeout, done)
 }
 
 // EndReservations marks the reserved versions sent as sent, and makes those of released spendable, in one write.

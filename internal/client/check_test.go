@@ -17,7 +17,7 @@ func TestExplicitOperationWaitsOnlyForALateServerThatServes(t *testing.T) {
 			c.Check(nil, timeout, func(statuses []CoinStatus, _ error) { done(statuses) })
 		},
 		"repair": func(c *Client, timeout time.Duration, done func([]CoinStatus)) {
-			c.Repair(nil, timeout, nil, func(report RepairReport, _ error) { done(report.Unhealthy) })
+			c.Repair(nil, timeout, nil, func(result RepairResult, _ error) { done(result.Unhealthy) })
 		},
 	}
 	for name, test := range map[string]struct {
@@ -76,7 +76,7 @@ func TestTimeoutKeepsTheRepliesOfAnActiveBatch(t *testing.T) {
 				if operationName == "check" {
 					f.client.Check(nil, timeout, func(result []CoinStatus, _ error) { statuses = result })
 				} else {
-					f.client.Repair(nil, timeout, nil, func(report RepairReport, _ error) { statuses = report.Unhealthy })
+					f.client.Repair(nil, timeout, nil, func(repairResult RepairResult, _ error) { statuses = repairResult.Unhealthy })
 				}
 				if f.runFor(timeout); len(statuses) != coinCount {
 					t.Fatalf("%d statuses at the timeout, expected %d", len(statuses), coinCount)

@@ -79,3 +79,36 @@ func TestOneServerPostponesClaimChecksOnlyBriefly(t *testing.T) {
 		checkCount = 0
 	}
 }
+
+// The last poll precedes the overload, so only the probe can show it.
+func TestPayerProbesTheLoadBeforeItChecksClaims(t *testing.T) {
+	for name, test := range map[string]struct {
+		isOverloaded               bool
+		silentCount, expectedCount int
+	}{
+		"no overload":       {expectedCount: 1 + 14},
+		"one silent server": {silentCount: 1, expectedCount: 2 + 14},
+		"overload":          {isOverloaded: true, expectedCount: 1},
+		"silence":           {silentCount: 2, expectedCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, checkCount := startFakeFleet(t, 2), 0
+			f.editReply = func(_ coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
+				if request.Op != wire.OpCheck {
+					return true
+				}
+				checkCount++
+				reply.Load.NeedsAdmission = test.isOverloaded
+				return checkCount > test.silentCount
+			}
+			f.client.Send(nil, 1, 0, func([]Offer, error) {})
+			f.runFor(10 * time.Second)
+			f.requireRequestCount(wire.OpCheck, test.expectedCount)
+			f.editReply = nil
+			f.runFor(2 * time.Minute)
+			if f.requestCounts[wire.OpCheck][0] == 0 || f.requestCounts[wire.OpCheck][coin.MaxServers/2] == 0 {
+				t.Errorf("the servers got %v checks, expected some at each", f.requestCounts[wire.OpCheck])
+			}
+		})
+	}
+}

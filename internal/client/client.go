@@ -1,5 +1,5 @@
 // Package client is one wallet as a state machine. A Client has no goroutines,
-// sockets, files or clock of its own; its Host supplies them. Every method is
+// sockets, files or clock of its own; its Driver supplies them. Every method is
 // safe for concurrent use and returns without waiting: an operation reports
 // through its done function, exactly once, outside the Client's lock, and
 // possibly before the method returns. done must not block.
@@ -155,7 +155,7 @@ func (c *Client) Watch(claims []Claim, timeout time.Duration, done func([]CoinSt
 
 // Repair brings ids, or all held coins if ids is nil, to every reachable server.
 // progress, which may be nil, runs outside the lock and must not block.
-func (c *Client) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(RepairReport, error)) Cancel {
+func (c *Client) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(RepairResult, error)) Cancel {
 	c.engine.Lock()
 	defer c.engine.Unlock()
 	return c.repairs.Repair(ids, timeout, progress, done)

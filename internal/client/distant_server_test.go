@@ -117,3 +117,29 @@ func TestWaitIdleAfterATimedOutCallAwaitsNoDistantServer(t *testing.T) {
 		t.Errorf("WaitIdle still waits after its timeout of %v", timeout)
 	}
 }
+
+func TestCheckOutlastsARollingRestart(t *testing.T) {
+	const coinCount, stoppedCount, timeout = 20_000, 7, 5 * time.Minute
+	f, missed := startFakeFleet(t, coinCount), quorum.Set(0)
+	// Servers 0 to 6 miss more batches than can be open at once, and servers 7 to 13 miss the rest.
+	f.editReply = func(server coin.ServerIndex, request *wire.Request, _ *wire.Reply) bool {
+		isStopped := request.Op == wire.OpCheck && int(server)/stoppedCount == int(request.Coins[0].Coin)/18_000
+		if isStopped {
+			missed = missed.With(server)
+		}
+		return !isStopped
+	}
+	fracturedCount := 0
+	f.client.Check(nil, timeout, func(statuses []CoinStatus, _ error) {
+		for index := range statuses {
+			if statuses[index].Health == check.HealthFractured {
+				fracturedCount++
+			}
+		}
+	})
+	f.runFor(timeout)
+	if fracturedCount != coinCount || missed.Len() != 2*stoppedCount {
+		t.Errorf("%d of %d coins have the verdict of 18 servers, after %d servers missed a batch; expected all, after %d",
+			fracturedCount, coinCount, missed.Len(), 2*stoppedCount)
+	}
+}

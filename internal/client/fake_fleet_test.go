@@ -31,7 +31,7 @@ func (e *fakeEvent) Stop() bool {
 	return true
 }
 
-// fakeFleet is the Host of one Client, with a virtual clock and 25 scripted
+// fakeFleet is the Driver of one Client, with a virtual clock and 25 scripted
 // servers. It checks which requests a wallet sends and when; the simulator checks their content.
 type fakeFleet struct {
 	t      *testing.T
@@ -76,7 +76,7 @@ func startFakeFleet(t *testing.T, coinCount int) *fakeFleet {
 		entries = append(entries, Entry{Kind: EntryChecked, Server: server, Incarnations: 1})
 	}
 	fleet := &Fleet{Size: coin.MaxServers, ChannelKeys: slices.Repeat([]hpke.PublicKey{channelKey.PublicKey()}, coin.MaxServers)}
-	f.client = New(Config{Fleet: fleet, Host: f, Random: rand.NewChaCha8([32]byte{})}, slices.Values(entries))
+	f.client = New(Config{Fleet: fleet, Driver: f, Random: rand.NewChaCha8([32]byte{})}, slices.Values(entries))
 	f.client.Start()
 	for f.requestCounts[wire.OpPoll] == [coin.MaxServers]int{} {
 		f.runFor(fakeRoundTrip)

@@ -42,7 +42,7 @@ func startRelayedFleet(t *testing.T) *relayedFleet {
 		f.editServerReply(server, request, reply)
 		return !request.Poll.IsKeepalive || len(reply.Notice.Recoveries) > 0
 	}
-	f.client.engine.Config.Host = f
+	f.client.engine.Config.Driver = f
 	f.restartWith(f.client.GetEntries())
 	f.runFor(wire.PollInterval)
 	if f.relays == 0 {

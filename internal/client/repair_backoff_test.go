@@ -54,9 +54,9 @@ func (f *fakeFleet) runRepair(targets quorum.Set, editReply func(*wire.Request, 
 		return true
 	}
 	startTime, duration := f.now, time.Duration(0)
-	f.client.Repair(nil, 0, nil, func(report RepairReport, err error) {
-		if duration = f.now - startTime; err != nil || len(report.Unhealthy) != report.CoinCount {
-			f.t.Errorf("Repair returned %d unhealthy coins of %d and error %v, expected all and nil", len(report.Unhealthy), report.CoinCount, err)
+	f.client.Repair(nil, 0, nil, func(result RepairResult, err error) {
+		if duration = f.now - startTime; err != nil || len(result.Unhealthy) != result.CoinCount {
+			f.t.Errorf("Repair returned %d unhealthy coins of %d and error %v, expected all and nil", len(result.Unhealthy), result.CoinCount, err)
 		}
 	})
 	for duration == 0 && f.now-startTime < time.Hour {

@@ -37,10 +37,10 @@ func TestRepairGivesUpOnAServingTargetOnlyAfterAnAttempt(t *testing.T) {
 			isLost := test.losesFleet || test.losesPolls && request.Op == wire.OpPoll
 			return !isLost || f.now-startTime < time.Second
 		}
-		f.client.Repair(nil, 0, nil, func(report RepairReport, err error) {
-			if hasEnded = true; err != nil || len(report.Unhealthy) != 2 || hasAttempted != test.expectsAttempt {
+		f.client.Repair(nil, 0, nil, func(result RepairResult, err error) {
+			if hasEnded = true; err != nil || len(result.Unhealthy) != 2 || hasAttempted != test.expectsAttempt {
 				t.Errorf("%s: Repair ended after %v with error %v, %d unhealthy coins and hasAttempted = %t; expected nil, 2 and %t",
-					name, f.now-startTime, err, len(report.Unhealthy), hasAttempted, test.expectsAttempt)
+					name, f.now-startTime, err, len(result.Unhealthy), hasAttempted, test.expectsAttempt)
 			}
 		})
 		if f.runFor(time.Hour); !hasEnded {
@@ -71,10 +71,10 @@ func TestRepairWaitsForATargetThatBecomesSilent(t *testing.T) {
 			return server != fakeTarget || f.now >= silentUntil
 		}
 		startTime, hasEnded := f.now, false
-		f.client.Repair(nil, timeout, nil, func(report RepairReport, err error) {
-			if hasEnded = true; err != nil || silentUntil == 0 || len(report.Unhealthy) != expectedUnhealthyCount {
+		f.client.Repair(nil, timeout, nil, func(result RepairResult, err error) {
+			if hasEnded = true; err != nil || silentUntil == 0 || len(result.Unhealthy) != expectedUnhealthyCount {
 				t.Errorf("silence of %v until %v: Repair ended after %v with error %v and %d unhealthy coins, expected nil and %d",
-					silence, silentUntil, f.now-startTime, err, len(report.Unhealthy), expectedUnhealthyCount)
+					silence, silentUntil, f.now-startTime, err, len(result.Unhealthy), expectedUnhealthyCount)
 			}
 		})
 		if f.runFor(timeout / 2); !hasEnded {

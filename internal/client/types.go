@@ -3,7 +3,7 @@ package client
 import (
 	"errors"
 
-	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/capacity"
 	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/ledger"
@@ -15,7 +15,7 @@ import (
 // Errors of operations.
 var (
 	ErrClosed            = errors.New("wallet is closed")
-	ErrBusy              = admission.ErrBusy
+	ErrBusy              = capacity.ErrBusy
 	ErrNoQuorum          = restore.ErrNoQuorum
 	ErrInsufficientCoins = ledger.ErrInsufficientCoins
 	ErrNotOwned          = ledger.ErrNotOwned
@@ -28,9 +28,9 @@ var (
 type (
 	Config   = engine.Config
 	Fleet    = engine.Fleet
-	Host     = engine.Host
+	Driver   = engine.Driver
 	Observer = engine.Observer
-	Timer    = engine.HostTimer
+	Timer    = engine.DriverTimer
 	Cancel   = engine.Cancel
 
 	Entry        = ledger.Entry
@@ -48,7 +48,7 @@ type (
 	Outcome        = transfer.Outcome
 	TransferResult = transfer.Result
 
-	RepairReport = repair.Report
+	RepairResult = repair.Result
 	ScanError    = restore.Error
 )
 

@@ -47,7 +47,7 @@ func TestReceiveOfACoinThatMovedOnIsUncertainOnlyIfItCanHaveWon(t *testing.T) {
 		restart := func() {
 			entries, config := f.client.GetEntries(), f.client.engine.Config
 			f.client.Close()
-			config.Host, config.Random = f, rand.NewChaCha8([32]byte{1})
+			config.Driver, config.Random = f, rand.NewChaCha8([32]byte{1})
 			f.client = New(config, slices.Values(entries))
 			f.client.Start()
 		}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/capacity"
 	"example.com/lodestone/internal/client/transfer"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
@@ -27,9 +27,9 @@ func (f *fakeFleet) splitVotes(isSplit func(coin.ID) bool) {
 }
 
 // startUndecidedPayments receives count payments of size coins whose votes are split, until each has had its first passes.
-func startUndecidedPayments(t *testing.T, count, size int, isSplit func(coin.ID) bool) (*fakeFleet, *admission.Limiter) {
+func startUndecidedPayments(t *testing.T, count, size int, isSplit func(coin.ID) bool) (*fakeFleet, *capacity.Limiter) {
 	t.Helper()
-	f, limiter := startFakeFleet(t, 1), new(admission.Limiter)
+	f, limiter := startFakeFleet(t, 1), new(capacity.Limiter)
 	f.client.engine.Config.Limiter = limiter
 	f.splitVotes(isSplit)
 	for index := range count {
@@ -40,9 +40,9 @@ func startUndecidedPayments(t *testing.T, count, size int, isSplit func(coin.ID)
 	return f, limiter
 }
 
-func (f *fakeFleet) requireEmptyWindows(limiter *admission.Limiter) {
+func (f *fakeFleet) requireEmptyWindows(limiter *capacity.Limiter) {
 	f.t.Helper()
-	for kind := range admission.WindowKindCount {
+	for kind := range capacity.WindowKindCount {
 		if !limiter.AcquireCoins(kind, kind.GetCapacity(), nil) {
 			f.t.Errorf("a part of coin window %d is still taken", kind)
 		}
@@ -51,12 +51,12 @@ func (f *fakeFleet) requireEmptyWindows(limiter *admission.Limiter) {
 
 func TestUndecidedTransfersKeepTheStateOfBoundedCoins(t *testing.T) {
 	for _, size := range []int{32, transfer.MaxCoins} {
-		const coinCount = admission.UndecidedCoinWindow + 2*transfer.MaxCoins
+		const coinCount = capacity.UndecidedCoinWindow + 2*transfer.MaxCoins
 		const otherCoin = firstReceivedCoin + coinCount
 		f, limiter := startUndecidedPayments(t, coinCount/size, size, func(id coin.ID) bool { return id < otherCoin })
 		f.requireOwnedCount(1)
-		if count := f.client.transfers.CountItems(); count == 0 || count > admission.UndecidedCoinWindow {
-			t.Fatalf("payments of %d coins keep the state of %d, expected 1 to %d", size, count, admission.UndecidedCoinWindow)
+		if count := f.client.transfers.CountItems(); count == 0 || count > capacity.UndecidedCoinWindow {
+			t.Fatalf("payments of %d coins keep the state of %d, expected 1 to %d", size, count, capacity.UndecidedCoinWindow)
 		}
 		f.receiveCoins(otherCoin, size)
 		f.runFor(fakeRoundTrip)
@@ -70,7 +70,7 @@ func TestUndecidedTransfersKeepTheStateOfBoundedCoins(t *testing.T) {
 }
 
 func TestUndecidableTransfersYieldTheirWindow(t *testing.T) {
-	const undecidableCount, lastCoin = admission.UndecidedCoinWindow, firstReceivedCoin + admission.UndecidedCoinWindow + transfer.MaxCoins
+	const undecidableCount, lastCoin = capacity.UndecidedCoinWindow, firstReceivedCoin + capacity.UndecidedCoinWindow + transfer.MaxCoins
 	splitEnd := coin.ID(lastCoin)
 	f, limiter := startUndecidedPayments(t, 1+undecidableCount/transfer.MaxCoins, transfer.MaxCoins, func(id coin.ID) bool { return id < splitEnd })
 	f.requireOwnedCount(1)
@@ -85,7 +85,7 @@ func TestUndecidableTransfersYieldTheirWindow(t *testing.T) {
 func TestRebuiltTransferReportsEachOutcomeOnce(t *testing.T) {
 	const coinCount, takenCoin, splitCoin = 40, firstReceivedCoin, firstReceivedCoin + 1
 	f, limiter := startUndecidedPayments(t, 0, 0, func(id coin.ID) bool { return id == splitCoin })
-	for _, kind := range []admission.WindowKind{admission.WindowLargeUndecided, admission.WindowSmallUndecided} {
+	for _, kind := range []capacity.WindowKind{capacity.WindowLargeUndecided, capacity.WindowSmallUndecided} {
 		limiter.AcquireCoins(kind, kind.GetCapacity(), nil)
 	}
 	splitVotes := f.editReply
@@ -109,22 +109,22 @@ func TestRebuiltTransferReportsEachOutcomeOnce(t *testing.T) {
 		t.Fatalf("the transfer has %d items and the outcomes %v, expected none", f.client.transfers.CountItems(), counts)
 	}
 	f.editReply = nil
-	limiter.ReleaseCoins(admission.WindowSmallUndecided, admission.UndecidedCoinWindow)
+	limiter.ReleaseCoins(capacity.WindowSmallUndecided, capacity.UndecidedCoinWindow)
 	if f.runFor(2 * fakeRoundTrip); counts[OutcomeSaved] != coinCount-1 || counts[OutcomeTaken] != 1 {
 		t.Errorf("the outcomes are %v, expected %d saved and 1 taken", counts, coinCount-1)
 	}
-	if err := limiter.Admit(int(admission.TransferLimit), admission.TransferLimit); err != nil {
+	if err := limiter.Reserve(int(capacity.TransferLimit), capacity.TransferLimit); err != nil {
 		t.Errorf("the backlog is not empty: %v", err)
 	}
 }
 
 func TestUndecidedTransfersFillNoOtherWalletsBacklog(t *testing.T) {
 	const size = 32
-	cost := admission.ComputeCost(size)
+	cost := capacity.ComputeCost(size)
 	for name, end := range map[string]func(*fakeFleet){"outcome": func(f *fakeFleet) { f.editReply = nil }, "close": func(f *fakeFleet) { f.client.Close() }} {
 		f, limiter := startUndecidedPayments(t, 1, size, func(coin.ID) bool { return true })
 		f.requireOwnedCount(1)
-		if err := limiter.Admit(int(admission.TransferLimit)-1, admission.TransferLimit); err != nil {
+		if err := limiter.Reserve(int(capacity.TransferLimit)-1, capacity.TransferLimit); err != nil {
 			t.Fatalf("%s: other work fails with %v beside an undecided transfer, expected nil", name, err)
 		}
 		for _, item := range []struct {
@@ -138,17 +138,17 @@ func TestUndecidedTransfersFillNoOtherWalletsBacklog(t *testing.T) {
 			}
 		}
 		f.client.engine.Config.SharesDatagrams = false
-		limiter.Complete(int(admission.TransferLimit) - 1)
+		limiter.Complete(int(capacity.TransferLimit) - 1)
 		end(f)
 		f.runFor(10 * time.Second)
-		if limiter.Admit(int(admission.TransferLimit), admission.TransferLimit) != nil || limiter.Admit(1, admission.TransferLimit) == nil {
+		if limiter.Reserve(int(capacity.TransferLimit), capacity.TransferLimit) != nil || limiter.Reserve(1, capacity.TransferLimit) == nil {
 			t.Errorf("%s: the transfer of cost %d has changed the capacity of the backlog", name, cost)
 		}
 	}
 }
 
 func TestTransfersBeyondTheUndecidedWindowBackOff(t *testing.T) {
-	const transferCount, duration = 1 + admission.UndecidedCoinWindow/transfer.MaxCoins, 8 * time.Second
+	const transferCount, duration = 1 + capacity.UndecidedCoinWindow/transfer.MaxCoins, 8 * time.Second
 	f, _ := startUndecidedPayments(t, transferCount, transfer.MaxCoins, func(coin.ID) bool { return true })
 	f.runFor(duration)
 	splitVotes, requestCount := f.editReply, 0

@@ -39,7 +39,9 @@ func TestWipedServerGetsFewPublicKeyFrames(t *testing.T) {
 		f.client.Send([]coin.ID{10 + id}, 0, 0, func([]Offer, error) {})
 		f.runFor(10 * time.Second)
 	}
-	if f.requireRequestCount(wire.OpCheck, 6*14+probed.Len()); f.requestCounts[wire.OpCheck][fakeTarget] != 0 {
+	// The first check follows a recent reply, and each other one a probe of the load.
+	f.requireRequestCount(wire.OpCheck, 6*14+5+probed.Len())
+	if f.requestCounts[wire.OpCheck][fakeTarget] != 0 {
 		t.Errorf("the wiped server got %d claim checks, expected 0", f.requestCounts[wire.OpCheck][fakeTarget])
 	}
 }

@@ -56,10 +56,10 @@ type Options struct {
 
 	// FS is vfs.OS if nil.
 	FS vfs.FS
-	// WallClock is time.Now if nil. Only status reports and the expiry of relay certificates use it.
+	// WallClock is time.Now if nil. Only the status routes and the expiry of relay certificates use it.
 	WallClock func() time.Time
-	// WrapHost and WrapHandler, if not nil, decorate the Node's outbound and inbound traffic.
-	WrapHost    func(server.Host) server.Host
+	// WrapDriver and WrapHandler, if not nil, decorate the Node's outbound and inbound traffic.
+	WrapDriver  func(server.Driver) server.Driver
 	WrapHandler func(Handler) Handler
 	// OnTableLoaded, if not nil, is called on another goroutine once the whole coin table is in memory.
 	OnTableLoaded func()
@@ -226,11 +226,11 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 
 	config := server.Config{
 		Self: p.self, Size: p.Fleet.Size(), Fleet: p.Fleet.ID, ChannelKey: p.Identity.GetChannelKey(), IdentityKey: p.Identity.SigningKey, ListIdentityKeys: p.listIdentityKeys,
-		Store: coins, Host: running, StartWorker: workers.Go, Logger: p.Logger, Observer: p.metrics.NewObserver(),
+		Store: coins, Driver: running, StartWorker: workers.Go, Logger: p.Logger, Observer: p.metrics.NewObserver(),
 	}
 	config.Observer.Install, config.Observer.Sync = p.OnInstall, p.OnSync
-	if p.WrapHost != nil {
-		config.Host = p.WrapHost(config.Host)
+	if p.WrapDriver != nil {
+		config.Driver = p.WrapDriver(config.Driver)
 	}
 	if running.node, err = server.NewNode(config); err != nil {
 		return err

@@ -55,16 +55,16 @@ func startServer(t *testing.T, options daemon.Options) (stop func() error) {
 	return stop
 }
 
-func waitForState(t *testing.T, options daemon.Options, state monitor.State) *monitor.Report {
+func waitForState(t *testing.T, options daemon.Options, state monitor.State) *monitor.Status {
 	t.Helper()
 	self, _ := options.Fleet.FindServer(options.Identity)
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(10 * time.Millisecond) {
-		report, err := monitor.FetchReport(t.Context(), options.Fleet.Servers[self].StatusAddress)
-		if err == nil && report.State == state {
-			return report
+		status, err := monitor.FetchStatus(t.Context(), options.Fleet.Servers[self].StatusAddress)
+		if err == nil && status.State == state {
+			return status
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("timeout: report %+v with error %v, expected state %s", report, err, state)
+			t.Fatalf("timeout: status %+v with error %v, expected state %s", status, err, state)
 		}
 	}
 }
@@ -193,9 +193,9 @@ func TestStalledSyncIsReportedUntilItReturns(t *testing.T) {
 		startServer(t, peer)
 	}
 	waitForState(t, options[0], monitor.StateStalled)
-	report := new(monitor.Sampler).Sample(t.Context(), options[0].Fleet, testTimeout)
-	if expected := (monitor.Problem{IsCritical: true, Text: "Stalled disks, whose syncs do not return: servers [0]"}); !slices.Contains(report.Problems, expected) {
-		t.Errorf("problems %+v, expected %+v", report.Problems, expected)
+	status := new(monitor.Sampler).Sample(t.Context(), options[0].Fleet, testTimeout)
+	if expected := (monitor.Problem{IsCritical: true, Text: "Stalled disks, whose syncs do not return: servers [0]"}); !slices.Contains(status.Problems, expected) {
+		t.Errorf("problems %+v, expected %+v", status.Problems, expected)
 	}
 	endStall()
 	waitForState(t, options[0], monitor.StateServing)

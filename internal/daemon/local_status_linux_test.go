@@ -34,7 +34,7 @@ func TestOwnMachineSeesAServerWithoutItsPublishedAddress(t *testing.T) {
 
 	// The page gives each server a second, which a loaded machine can exceed.
 	for attempt := 1; ; attempt++ {
-		actual := fetchPageReport(t, boundFleet.Servers[self].StatusAddress).Servers[self]
+		actual := fetchPageStatus(t, boundFleet.Servers[self].StatusAddress).Servers[self]
 		if actual.State == monitor.StateIncarnation {
 			break
 		}
@@ -44,7 +44,7 @@ func TestOwnMachineSeesAServerWithoutItsPublishedAddress(t *testing.T) {
 	}
 }
 
-func fetchPageReport(t *testing.T, address string) *monitor.FleetReport {
+func fetchPageStatus(t *testing.T, address string) *monitor.FleetStatus {
 	t.Helper()
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	response, err := client.Get("http://" + address + "/fleet.json")
@@ -52,9 +52,9 @@ func fetchPageReport(t *testing.T, address string) *monitor.FleetReport {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	report := new(monitor.FleetReport)
-	if err := json.NewDecoder(response.Body).Decode(report); err != nil {
+	status := new(monitor.FleetStatus)
+	if err := json.NewDecoder(response.Body).Decode(status); err != nil {
 		t.Fatal(err)
 	}
-	return report
+	return status
 }

@@ -44,8 +44,8 @@ type RelayOptions struct {
 	ListenIP netip.Addr
 	// Logger may be nil.
 	Logger *slog.Logger
-	// WrapHost and WrapHandler are as in Options.
-	WrapHost    func(relay.Network) relay.Network
+	// WrapDriver and WrapHandler are as in Options.
+	WrapDriver  func(relay.Network) relay.Network
 	WrapHandler func(*relaynode.Node) RelayHandler
 }
 
@@ -55,7 +55,7 @@ type RelayHandler interface {
 	HandleServerMessages(from coin.ServerIndex, messages [][]byte)
 }
 
-// relayProcess is the state of one call of RunRelay. It is the Host of its Node.
+// relayProcess is the state of one call of RunRelay. It is the Driver of its Node.
 type relayProcess struct {
 	RelayOptions
 	startedAt   time.Duration
@@ -117,15 +117,15 @@ func (p *relayProcess) run(ctx context.Context, certificate *fleet.RelayCertific
 	if err != nil {
 		return fmt.Errorf("status address: %w", err)
 	}
-	var host relay.Network = p
-	if p.WrapHost != nil {
-		host = p.WrapHost(host)
+	var driver relay.Network = p
+	if p.WrapDriver != nil {
+		driver = p.WrapDriver(driver)
 	}
 	p.node = relaynode.New(relaynode.Config{
-		Operator: certificate.Server, Size: p.Fleet.Size(), Host: host, Redial: p.links.Redial,
+		Operator: certificate.Server, Size: p.Fleet.Size(), Driver: driver, Redial: p.links.Redial,
 		OnActivity: p.noteActivity,
 	})
-	defer serveStatus(statusListeners, monitor.NewRelayHandler(p.buildReport)).Close()
+	defer serveStatus(statusListeners, monitor.NewRelayHandler(p.buildStatus)).Close()
 	var handler RelayHandler = p.node
 	if p.WrapHandler != nil {
 		handler = p.WrapHandler(p.node)
@@ -212,16 +212,16 @@ func (p *relayProcess) handleSuccession(from coin.ServerIndex, text []byte) {
 	}
 }
 
-func (p *relayProcess) buildReport() *monitor.RelayReport {
+func (p *relayProcess) buildStatus() *monitor.RelayStatus {
 	certificate := p.certificate.Load()
-	report := &monitor.RelayReport{
+	status := &monitor.RelayStatus{
 		Fleet: fmt.Sprintf("%x", p.Fleet.ID), Server: int(certificate.Server), Version: getVersion(),
 		Address: certificate.Address, CertificateExpiry: certificate.Expiry.UTC(),
 		UptimeSeconds: (readBootClock() - p.startedAt).Seconds(),
 		WalletTraffic: p.wallets.GetStats(), ServerTraffic: p.links.GetStats(), Node: p.node.GetStatus(),
 	}
-	report.CPUSeconds, report.PeakRSSBytes = readResourceUsage()
-	return report
+	status.CPUSeconds, status.PeakRSSBytes = readResourceUsage()
+	return status
 }
 
 func (p *relayProcess) Now() time.Duration { return readBootClock() }

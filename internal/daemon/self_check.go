@@ -17,7 +17,7 @@ const (
 	datagramTimeout = 2 * time.Second
 )
 
-// selfCheckTrigger is the part of a report whose change makes a check due.
+// selfCheckTrigger is the part of a status whose change makes a check due.
 type selfCheckTrigger struct {
 	state          monitor.State
 	incarnations   uint32
@@ -32,25 +32,25 @@ func (p *process) runSelfChecks(ctx context.Context) {
 	var isUnreachable bool
 	var duplicates map[int][]string
 	for ticks := time.Tick(selfCheckInterval); waitForValue(ctx, ticks); {
-		report := p.buildReport()
-		trigger := selfCheckTrigger{report.State, report.Node.Incarnations, report.ConnectedPeers}
+		status := p.buildStatus()
+		trigger := selfCheckTrigger{status.State, status.Node.Incarnations, status.ConnectedPeers}
 		hasProblem := isUnreachable || len(duplicates) > 0
-		if report.State != monitor.StateLoading && (hasProblem || trigger != checkedTrigger || time.Since(checkedAt) >= steadySelfCheckInterval) {
+		if status.State != monitor.StateLoading && (hasProblem || trigger != checkedTrigger || time.Since(checkedAt) >= steadySelfCheckInterval) {
 			p.selfCheck.Store(p.requestProbes(ctx))
-			checkedAt, checkedTrigger, report = time.Now(), trigger, p.buildReport()
+			checkedAt, checkedTrigger, status = time.Now(), trigger, p.buildStatus()
 		}
 
-		if report.AddressError != "" && !isUnreachable {
-			p.Logger.Error("this server is unreachable at its published address; check the fleet file, DNS, the firewall and --listen-host", "error", report.AddressError)
-		} else if report.AddressError == "" && isUnreachable && ctx.Err() == nil {
+		if status.AddressError != "" && !isUnreachable {
+			p.Logger.Error("this server is unreachable at its published address; check the fleet file, DNS, the firewall and --listen-host", "error", status.AddressError)
+		} else if status.AddressError == "" && isUnreachable && ctx.Err() == nil {
 			p.Logger.Info("no peer reports this server as unreachable any more")
 		}
-		for server, hosts := range report.DuplicateHosts {
+		for server, hosts := range status.DuplicateHosts {
 			if duplicates[server] == nil {
 				p.Logger.Error("several processes run with one server's identity; stop all but one", "duplicate_server", server, "hosts", hosts)
 			}
 		}
-		isUnreachable, duplicates = report.AddressError != "", report.DuplicateHosts
+		isUnreachable, duplicates = status.AddressError != "", status.DuplicateHosts
 	}
 }
 

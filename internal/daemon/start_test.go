@@ -127,8 +127,8 @@ func TestDamageFoundDuringCatchUpRestartsTheRecovery(t *testing.T) {
 		}
 	}
 	openGate()
-	report := waitForState(t, options[0], monitor.StateServing)
-	if expected := (store.Counts{Coins: coinCount, WithoutNumber: 10, GenerationSum: coinCount}); report.Node.Coins != expected || report.Node.Incarnations != 2 {
-		t.Fatalf("counts %+v after %d incarnations, expected %+v after 2", report.Node.Coins, report.Node.Incarnations, expected)
+	status := waitForState(t, options[0], monitor.StateServing)
+	if expected := (store.Counts{Coins: coinCount, WithoutNumber: 10, GenerationSum: coinCount}); status.Node.Coins != expected || status.Node.Incarnations != 2 {
+		t.Fatalf("counts %+v after %d incarnations, expected %+v after 2", status.Node.Coins, status.Node.Incarnations, expected)
 	}
 }

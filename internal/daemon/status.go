@@ -60,7 +60,7 @@ func (s *httpService) Close() error {
 
 func (p *process) buildMonitorSource() monitor.Source {
 	return monitor.Source{
-		Metrics: p.metrics, GetFleet: p.tracker.GetFleet, GetReport: p.buildReport, GetCoinScanner: p.getCoinScanner,
+		Metrics: p.metrics, GetFleet: p.tracker.GetFleet, GetStatus: p.buildStatus, GetCoinScanner: p.getCoinScanner,
 		SocketPath: filepath.Join(p.RuntimeDirectory, controlSocketName),
 	}
 }
@@ -72,30 +72,30 @@ func (p *process) getCoinScanner() monitor.CoinScanner {
 	return nil
 }
 
-func (p *process) buildReport() *monitor.Report {
-	report := &monitor.Report{
+func (p *process) buildStatus() *monitor.Status {
+	status := &monitor.Status{
 		Fleet: fmt.Sprintf("%x", p.Fleet.ID), Server: int(p.self), Version: getVersion(), State: monitor.StateLoading,
 		Time: p.WallClock(), UptimeSeconds: (readBootClock() - p.startedAt).Seconds(), ProcessID: os.Getpid(),
 		SnapshotAgeSeconds: p.health.snapshotAge.get(p.readSnapshotAge), WireVersion: wire.Version, FleetSequence: p.tracker.GetFleet().GetSequence(),
 	}
-	report.CPUSeconds, report.PeakRSSBytes = readResourceUsage()
+	status.CPUSeconds, status.PeakRSSBytes = readResourceUsage()
 	if running := p.running.Load(); running != nil {
-		report.Node = running.node.GetStatus()
-		report.SetLatestIncarnations(running.node.GetIncarnationSet())
-		report.State = monitor.State(report.Node.Phase.String())
+		status.Node = running.node.GetStatus()
+		status.SetLatestIncarnations(running.node.GetIncarnationSet())
+		status.State = monitor.State(status.Node.Phase.String())
 		if p.health.isStalled(readBootClock()) {
-			report.State = monitor.StateStalled
+			status.State = monitor.StateStalled
 		}
-		report.ContactSeconds = p.health.getContactDuration(readBootClock()).Seconds()
-		report.WalletTraffic, report.WalletStreams = running.wallets.GetStats(), running.wallets.GetStreamCount()
-		report.PeerTraffic, report.PeerQueueBytes = running.peers.GetStats(), running.peers.GetQueuedBytes()
-		report.ConnectedPeers = running.peers.GetConnectedPeers().Len()
-		report.UnservedIPs = running.wallets.FindUnservedIPs()
+		status.ContactSeconds = p.health.getContactDuration(readBootClock()).Seconds()
+		status.WalletTraffic, status.WalletStreams = running.wallets.GetStats(), running.wallets.GetStreamCount()
+		status.PeerTraffic, status.PeerQueueBytes = running.peers.GetStats(), running.peers.GetQueuedBytes()
+		status.ConnectedPeers = running.peers.GetConnectedPeers().Len()
+		status.UnservedIPs = running.wallets.FindUnservedIPs()
 		probe := p.selfCheck.Load()
-		report.AddressError, report.DuplicateHosts = probe.AddressError, running.peers.GetDuplicateHosts()
+		status.AddressError, status.DuplicateHosts = probe.AddressError, running.peers.GetDuplicateHosts()
 		if len(probe.DuplicateHosts) > 0 {
-			report.DuplicateHosts[int(p.self)] = probe.DuplicateHosts
+			status.DuplicateHosts[int(p.self)] = probe.DuplicateHosts
 		}
 	}
-	return report
+	return status
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// readTimeout is how long a status report waits for the data directory.
+// readTimeout is how long a status waits for the data directory.
 const readTimeout = 250 * time.Millisecond
 
 // timedRead reads a value from a volume that may hang. The zero value is ready, and safe for concurrent use.

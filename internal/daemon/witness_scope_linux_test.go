@@ -42,12 +42,12 @@ func requireStartState(t *testing.T, options daemon.Options, expected monitor.St
 	t.Helper()
 	stop := startServer(t, options)
 	for deadline := time.Now().Add(testTimeout); ; time.Sleep(10 * time.Millisecond) {
-		report, err := monitor.FetchReport(t.Context(), options.Fleet.Servers[0].StatusAddress)
-		if err == nil && report.State == expected {
+		status, err := monitor.FetchStatus(t.Context(), options.Fleet.Servers[0].StatusAddress)
+		if err == nil && status.State == expected {
 			break
 		}
-		if err == nil && report.State != monitor.StateLoading || time.Now().After(deadline) {
-			t.Fatalf("report %+v with error %v, expected state %s", report, err, expected)
+		if err == nil && status.State != monitor.StateLoading || time.Now().After(deadline) {
+			t.Fatalf("status %+v with error %v, expected state %s", status, err, expected)
 		}
 	}
 	requireNoError(t, stop())

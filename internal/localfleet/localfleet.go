@@ -161,11 +161,11 @@ func (f *Fleet) GetLogPath(server int) string {
 	return filepath.Join(f.GetServerDirectory(server), "server.log")
 }
 
-// FetchReport returns the status report of server.
-func (f *Fleet) FetchReport(ctx context.Context, server int) (*monitor.Report, error) {
+// FetchStatus returns the status of server.
+func (f *Fleet) FetchStatus(ctx context.Context, server int) (*monitor.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	return monitor.FetchReport(ctx, f.Description.Servers[server].StatusAddress)
+	return monitor.FetchStatus(ctx, f.Description.Servers[server].StatusAddress)
 }
 
 // WaitUntilServing returns once servers serve and have heard from each other
@@ -191,20 +191,20 @@ func (f *Fleet) WaitUntilServing(ctx context.Context, servers ...int) error {
 }
 
 func (f *Fleet) checkServing(ctx context.Context, servers []int) error {
-	var first *monitor.Report
+	var first *monitor.Status
 	for _, server := range servers {
-		report, err := f.FetchReport(ctx, server)
+		status, err := f.FetchStatus(ctx, server)
 		if err != nil {
 			return fmt.Errorf("server %d: %w", server, err)
 		}
-		if report.State != monitor.StateServing || report.Fleet != fmt.Sprintf("%x", f.Description.ID) {
-			return fmt.Errorf("server %d is in state %s of fleet %s", server, report.State, report.Fleet)
+		if status.State != monitor.StateServing || status.Fleet != fmt.Sprintf("%x", f.Description.ID) {
+			return fmt.Errorf("server %d is in state %s of fleet %s", server, status.State, status.Fleet)
 		}
-		if first = cmp.Or(first, report); report.Node.Epoch != first.Node.Epoch {
+		if first = cmp.Or(first, status); status.Node.Epoch != first.Node.Epoch {
 			return fmt.Errorf("servers %d and %d are in different epochs", first.Server, server)
 		}
 		for _, peer := range servers {
-			if peer != server && !report.Node.ServingPeers.Has(coin.ServerIndex(peer)) {
+			if peer != server && !status.Node.ServingPeers.Has(coin.ServerIndex(peer)) {
 				return fmt.Errorf("server %d has not heard that server %d serves", server, peer)
 			}
 		}

@@ -123,17 +123,17 @@ func (f *Fleet) checkReady(ctx context.Context, relay Relay) error {
 	if err != nil {
 		return err
 	}
-	report, err := f.FetchReport(ctx, relay.Server)
+	status, err := f.FetchStatus(ctx, relay.Server)
 	if err != nil {
 		return err
 	}
-	for _, linked := range report.Node.Relays {
+	for _, linked := range status.Node.Relays {
 		if linked.Address == description.Address && linked.IsReady &&
-			linked.LinkedServers > report.Node.LivePeers.Len() {
+			linked.LinkedServers > status.Node.LivePeers.Len() {
 			return nil
 		}
 	}
-	return fmt.Errorf("its server reports the relays %+v", report.Node.Relays)
+	return fmt.Errorf("its server reports the relays %+v", status.Node.Relays)
 }
 
 // StopRelays is Stop for relays.

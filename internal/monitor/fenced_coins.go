@@ -15,8 +15,8 @@ type FencedCoin struct {
 	Servers []int  `json:"servers"`
 }
 
-// FencedReport lists the coins that are fenced on any serving server.
-type FencedReport struct {
+// FencedStatus lists the coins that are fenced on any serving server.
+type FencedStatus struct {
 	// FencedCoins counts them all. Coins holds those with the lowest IDs.
 	FencedCoins uint64       `json:"fenced_coins"`
 	Coins       []FencedCoin `json:"coins"`
@@ -24,8 +24,8 @@ type FencedReport struct {
 	MissingServers []int `json:"missing_servers"`
 }
 
-// FetchFencedReport returns a report with at most limit coins. Each of its two requests to a server may take timeout.
-func FetchFencedReport(ctx context.Context, description *fleet.Fleet, limit int, timeout time.Duration) *FencedReport {
+// FetchFencedStatus returns a status with at most limit coins. Each of its two requests to a server may take timeout.
+func FetchFencedStatus(ctx context.Context, description *fleet.Fleet, limit int, timeout time.Duration) *FencedStatus {
 	lists := make([]coinLists, len(description.Servers))
 	summaries := fetchFromServing(ctx, description, timeout, func(ctx context.Context, server *ServerSummary) (err error) {
 		if server.FencedCoins > 0 {
@@ -33,23 +33,23 @@ func FetchFencedReport(ctx context.Context, description *fleet.Fleet, limit int,
 		}
 		return err
 	})
-	report, union := &FencedReport{Coins: []FencedCoin{}, MissingServers: []int{}}, roaring.New()
+	status, union := &FencedStatus{Coins: []FencedCoin{}, MissingServers: []int{}}, roaring.New()
 	for index, summary := range summaries {
 		if summary.State != StateServing {
-			report.MissingServers = append(report.MissingServers, index)
+			status.MissingServers = append(status.MissingServers, index)
 		} else if lists[index].fenced != nil {
 			union.Or(lists[index].fenced)
 		}
 	}
-	report.FencedCoins = union.GetCardinality()
-	for ids := union.Iterator(); ids.HasNext() && len(report.Coins) < limit; {
+	status.FencedCoins = union.GetCardinality()
+	for ids := union.Iterator(); ids.HasNext() && len(status.Coins) < limit; {
 		listed := FencedCoin{Coin: ids.Next()}
 		for index, list := range lists {
 			if list.fenced != nil && list.fenced.Contains(listed.Coin) {
 				listed.Servers = append(listed.Servers, index)
 			}
 		}
-		report.Coins = append(report.Coins, listed)
+		status.Coins = append(status.Coins, listed)
 	}
-	return report
+	return status
 }

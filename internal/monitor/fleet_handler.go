@@ -25,23 +25,23 @@ type fleetHandler struct {
 }
 
 type fleetSample struct {
-	report *FleetReport
-	// encoded is report, this server's index and the history as JSON.
+	status *FleetStatus
+	// encoded is status, this server's index and the history as JSON.
 	encoded []byte
 }
 
 func (h *fleetHandler) getSample() fleetSample {
 	return h.latest.get(func() (fleetSample, time.Duration) {
-		ctx, description, self := context.Background(), h.source.GetFleet(), h.source.GetReport().Server
+		ctx, description, self := context.Background(), h.source.GetFleet(), h.source.GetStatus().Server
 		if h.source.SocketPath != "" {
 			ctx = WithLocalServer(ctx, description.Servers[self].StatusAddress, h.source.SocketPath)
 		}
-		report := h.sampler.Sample(ctx, description, h.timeout)
-		return fleetSample{report, encodeJSON(struct {
-			*FleetReport
+		status := h.sampler.Sample(ctx, description, h.timeout)
+		return fleetSample{status, encodeJSON(struct {
+			*FleetStatus
 			Observer int     `json:"observer"`
 			History  History `json:"history"`
-		}{report, self, h.sampler.History})}, h.sampler.getInterval()
+		}{status, self, h.sampler.History})}, h.sampler.getInterval()
 	})
 }
 
@@ -54,17 +54,17 @@ func (*fleetHandler) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (h *fleetHandler) Collect(output chan<- prometheus.Metric) {
-	report := h.getSample().report
+	status := h.getSample().status
 	collect := func(name, help string, value int) {
 		collectMetric(output, prometheus.GaugeValue, "fleet_"+name, help, "", map[string]int{"": value})
 	}
 	isComplete := 0
-	if report.IsComplete {
+	if status.IsComplete {
 		isComplete = 1
 	}
 	collect("counts_complete", "1 if every server's coins were counted; otherwise the counts are lower bounds.", isComplete)
-	collect("fractured_coins", "Distinct coins that lack an authenticity number on any server.", report.FracturedCoins)
-	collect("fenced_coins", "Distinct coins that are fenced on any server.", report.FencedCoins)
-	collect("at_risk_coins", "Coins with fewer than 19 authenticity numbers.", report.AtRiskCoins)
-	collect("fewest_ans", "The lowest number of authenticity numbers of any coin.", report.FewestANs)
+	collect("fractured_coins", "Distinct coins that lack an authenticity number on any server.", status.FracturedCoins)
+	collect("fenced_coins", "Distinct coins that are fenced on any server.", status.FencedCoins)
+	collect("at_risk_coins", "Coins with fewer than 19 authenticity numbers.", status.AtRiskCoins)
+	collect("fewest_ans", "The lowest number of authenticity numbers of any coin.", status.FewestANs)
 }

@@ -20,7 +20,7 @@ var embeddedFiles embed.FS
 type Source struct {
 	Metrics   *Metrics
 	GetFleet  func() *fleet.Fleet
-	GetReport func() *Report
+	GetStatus func() *Status
 	// GetCoinScanner returns nil except in StateServing.
 	GetCoinScanner func() CoinScanner
 	// SocketPath, if not empty, is a Unix socket that also serves the handler.
@@ -40,15 +40,15 @@ func NewHandler(source Source) http.Handler {
 	routes.Handle("GET "+coinListsPath, &coinListsHandler{source: source})
 	routes.HandleFunc("GET "+coinPath, source.serveCoin)
 	routes.Handle("GET "+probePath, &probeHandler{source: source})
-	routes.Handle("GET /metrics", promhttp.HandlerFor(source.Metrics.newRegistry(source.GetReport), promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	routes.Handle("GET /metrics", promhttp.HandlerFor(source.Metrics.newRegistry(source.GetStatus), promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	routes.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
-		writeJSON(response, encodeJSON(source.GetReport()))
+		writeJSON(response, encodeJSON(source.GetStatus()))
 	})
 	routes.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) {
-		_, _ = fmt.Fprintln(response, source.GetReport().State)
+		_, _ = fmt.Fprintln(response, source.GetStatus().State)
 	})
 	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		state := source.GetReport().State
+		state := source.GetStatus().State
 		if state != StateServing {
 			response.WriteHeader(http.StatusServiceUnavailable)
 		}
@@ -63,7 +63,7 @@ func NewHandler(source Source) http.Handler {
 }
 
 func encodeJSON(value any) []byte {
-	encoded, _ := json.Marshal(value) // Reports hold only finite numbers and strings.
+	encoded, _ := json.Marshal(value) // A status holds only finite numbers and strings.
 	return append(encoded, '\n')
 }
 

@@ -35,10 +35,10 @@ type Sample struct {
 // History holds the samples of the last ten minutes, oldest first.
 type History []Sample
 
-// add appends a sample of report, and sets its HealRate if wallets are repairing.
-func (h *History) add(report *FleetReport) {
-	latest := Sample{Time: report.Time, FracturedCoins: report.FracturedCoins, IsLowerBound: !report.IsComplete}
-	for _, server := range report.Servers {
+// add appends a sample of status, and sets its HealRate if wallets are repairing.
+func (h *History) add(status *FleetStatus) {
+	latest := Sample{Time: status.Time, FracturedCoins: status.FracturedCoins, IsLowerBound: !status.IsComplete}
+	for _, server := range status.Servers {
 		if server.State == StateServing {
 			latest.serving = latest.serving.With(coin.ServerIndex(server.Server))
 			latest.missingANs += server.FracturedCoins
@@ -55,7 +55,7 @@ func (h *History) add(report *FleetReport) {
 	}
 	first, previous := samples[0], samples[len(samples)-2]
 	if computeHealRate(first, previous) > 0 && computeHealRate(previous, latest) > 0 {
-		report.HealRate = computeHealRate(first, latest)
+		status.HealRate = computeHealRate(first, latest)
 	}
 }
 

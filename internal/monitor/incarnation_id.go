@@ -31,7 +31,7 @@ func (id *IncarnationID) UnmarshalText(text []byte) error {
 }
 
 // SetLatestIncarnations fills r.LatestIncarnations from set.
-func (r *Report) SetLatestIncarnations(set replica.IncarnationSet) {
+func (r *Status) SetLatestIncarnations(set replica.IncarnationSet) {
 	r.LatestIncarnations = map[int][]IncarnationID{}
 	for server, ids := range set.ListLatestIDs() {
 		for _, id := range ids {
@@ -45,21 +45,21 @@ func (r *Report) SetLatestIncarnations(set replica.IncarnationSet) {
 func FetchLatestIncarnations(
 	ctx context.Context, description *fleet.Fleet, server int, timeout time.Duration,
 ) (ids []IncarnationID, peerCount int) {
-	reports := make([]*Report, len(description.Servers))
+	statuses := make([]*Status, len(description.Servers))
 	var requests sync.WaitGroup
 	for index, peer := range description.Servers {
 		if index != server {
 			requests.Go(func() {
 				ctx, cancel := startTimeout(ctx, peer.StatusAddress, timeout)
 				defer cancel()
-				reports[index], _ = FetchReport(ctx, peer.StatusAddress) // peerCount shows a failure.
+				statuses[index], _ = FetchStatus(ctx, peer.StatusAddress) // peerCount shows a failure.
 			})
 		}
 	}
 	requests.Wait()
-	for _, report := range reports {
-		if report != nil && report.Fleet == formatFleetID(description) && report.LatestIncarnations != nil {
-			ids = append(ids, report.LatestIncarnations[server]...)
+	for _, status := range statuses {
+		if status != nil && status.Fleet == formatFleetID(description) && status.LatestIncarnations != nil {
+			ids = append(ids, status.LatestIncarnations[server]...)
 			peerCount++
 		}
 	}

@@ -41,7 +41,7 @@ func (s *ServerSummary) lacksPeers(servingCount int) bool {
 }
 
 func countServing(summaries []ServerSummary) int {
-	return len((&FleetReport{Servers: summaries}).ListServers(func(server ServerSummary) bool { return server.State == StateServing }))
+	return len((&FleetStatus{Servers: summaries}).ListServers(func(server ServerSummary) bool { return server.State == StateServing }))
 }
 
 // markServersBehind sets IsBehind for each returned server that lacks transfers.

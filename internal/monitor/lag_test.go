@@ -13,17 +13,17 @@ func TestServerIsBehindHoweverLongAgoItReturned(t *testing.T) {
 	f := startTestFleet(t)
 	putCoins(f.servers, 0, 600, buildState(true, false))
 	putCoins(f.servers[1:], 600, 400, buildState(true, false))
-	if report := new(Sampler).Sample(t.Context(), f.description, testTimeout); report.IsComplete || !slices.Equal(report.ListServersBehind(), []int{0}) {
-		t.Errorf("servers %v are behind and IsComplete is %t, expected [0] and false", report.ListServersBehind(), report.IsComplete)
+	if status := new(Sampler).Sample(t.Context(), f.description, testTimeout); status.IsComplete || !slices.Equal(status.ListServersBehind(), []int{0}) {
+		t.Errorf("servers %v are behind and IsComplete is %t, expected [0] and false", status.ListServersBehind(), status.IsComplete)
 	}
 }
 
-// Server 0 has missed 3 transfers. It answers last, so each of its reports has 3 new transfers that the others' reports lack.
+// Server 0 has missed 3 transfers. It answers last, so each of its statuses has 3 new transfers that the others' statuses lack.
 func TestNewTransfersDoNotHideTheDeficitOfAReturnedServer(t *testing.T) {
 	f := startTestFleet(t)
 	putCoins(f.servers[1:], 0, 3, buildState(true, false))
 	putCoins(f.servers[:1], 3, 3, buildState(true, false))
-	f.servers[0].update(func() { f.servers[0].report.ContactSeconds = 1 })
+	f.servers[0].update(func() { f.servers[0].status.ContactSeconds = 1 })
 	var sampler Sampler
 	sampler.Sample(t.Context(), f.description, testTimeout)
 	if len(sampler.observations) == 0 || time.Since(sampler.observations[0].fetchedAt) < confirmationDelay {
@@ -31,8 +31,8 @@ func TestNewTransfersDoNotHideTheDeficitOfAReturnedServer(t *testing.T) {
 	}
 	putCoins(f.servers[1:], 3, 3, buildState(true, false))
 	putCoins(f.servers[:1], 6, 3, buildState(true, false))
-	if report := sampler.Sample(t.Context(), f.description, testTimeout); report.IsComplete || !slices.Equal(report.ListServersBehind(), []int{0}) {
-		t.Errorf("servers %v are behind and IsComplete is %t, expected [0] and false", report.ListServersBehind(), report.IsComplete)
+	if status := sampler.Sample(t.Context(), f.description, testTimeout); status.IsComplete || !slices.Equal(status.ListServersBehind(), []int{0}) {
+		t.Errorf("servers %v are behind and IsComplete is %t, expected [0] and false", status.ListServersBehind(), status.IsComplete)
 	}
 }
 
@@ -75,15 +75,15 @@ func TestRateNeedsACountThatKeepsFalling(t *testing.T) {
 		"repeated fixes": {{3000, 0}, {2000, 1000}, {1000, 2000}, {1000, 2500}},
 	} {
 		var history History
-		var report *FleetReport
+		var status *FleetStatus
 		for index, sample := range samples {
-			report = &FleetReport{Time: time.UnixMilli(int64(500 * index)), Servers: []ServerSummary{
+			status = &FleetStatus{Time: time.UnixMilli(int64(500 * index)), Servers: []ServerSummary{
 				{State: StateServing, FracturedCoins: sample[0], acceptedFixes: uint64(sample[1])},
 			}}
-			history.add(report)
+			history.add(status)
 		}
-		if report.HealRate != 0 {
-			t.Errorf("after %s the rate is %v, expected none", name, report.HealRate)
+		if status.HealRate != 0 {
+			t.Errorf("after %s the rate is %v, expected none", name, status.HealRate)
 		}
 	}
 }

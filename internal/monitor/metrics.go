@@ -20,7 +20,7 @@ import (
 
 const metricPrefix = "lodestone_"
 
-// Metrics holds the measurements that a Report does not carry.
+// Metrics holds the measurements that a Status does not carry.
 type Metrics struct {
 	// SyncDuration observes each group commit, in seconds.
 	SyncDuration prometheus.Histogram
@@ -82,16 +82,16 @@ func (m *Metrics) NewObserver() server.Observer {
 	}
 }
 
-func (m *Metrics) newRegistry(getReport func() *Report) *prometheus.Registry {
+func (m *Metrics) newRegistry(getStatus func() *Status) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(buildinfo.NewCollector())
 	registry.MustRegister(
 		m.SyncDuration, m.CheckpointFailures, m.SnapshotFailures, m.StoreDamaged, m.ticketAge, m.peerLatency,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
-			report := getReport()
-			collectGauges(output, report)
-			collectCounters(output, report)
+			status := getStatus()
+			collectGauges(output, status)
+			collectCounters(output, status)
 		}),
 	)
 	return registry
@@ -108,18 +108,18 @@ func collectMetric[Value int | uint64 | float64](output chan<- prometheus.Metric
 	}
 }
 
-func collectGauges(output chan<- prometheus.Metric, report *Report) {
-	node := &report.Node
+func collectGauges(output chan<- prometheus.Metric, status *Status) {
+	node := &status.Node
 	collect := func(name, help string, value float64) {
 		collectMetric(output, prometheus.GaugeValue, name, help, "", map[string]float64{"": value})
 	}
 	states := map[string]int{}
-	for _, state := range reportedStates {
+	for _, state := range statusStates {
 		states[string(state)] = 0
 	}
-	states[string(report.State)] = 1
+	states[string(status.State)] = 1
 	collectMetric(output, prometheus.GaugeValue, "state", "1 for the server's current state.", "state", states)
-	collect("catch_up_progress_ratio", "Share of the coin table that catch-up has compared.", report.getCatchUpProgress())
+	collect("catch_up_progress_ratio", "Share of the coin table that catch-up has compared.", status.getCatchUpProgress())
 	collect("incarnations", "Recoveries of this server, its first start included.", float64(node.Incarnations))
 	collect("coins", "Minted coins.", float64(node.Coins.Coins))
 	collect("fractured_coins", "Coins held without an authenticity number, which their wallets must repair.", float64(node.Coins.WithoutNumber))
@@ -132,11 +132,11 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	collect("repair_load_ratio", "Queueing over its limit. Above 1, repairs slow down.", node.Gateway.LoadRatio)
 	collect("subscribers", "Wallets subscribed to notices.", float64(node.Gateway.Subscribers))
 	collect("relay_links", "Linked separate relays of all operators.", float64(node.RelayLinks))
-	collect("ready_relays", "Separate relays to which this server refers wallets.", float64(report.countReadyRelays()))
-	collect("wallet_streams", "Open TCP connections of wallets.", float64(report.WalletStreams))
-	collect("peer_queue_bytes", "Bytes that the peer links have yet to write.", float64(report.PeerQueueBytes))
-	collect("address_unreachable", "1 if peers cannot connect to this server's published addresses.", float64(min(len(report.AddressError), 1)))
-	collect("duplicate_identities", "Servers, this one included, whose identity several running processes use.", float64(len(report.DuplicateHosts)))
+	collect("ready_relays", "Separate relays to which this server refers wallets.", float64(status.countReadyRelays()))
+	collect("wallet_streams", "Open TCP connections of wallets.", float64(status.WalletStreams))
+	collect("peer_queue_bytes", "Bytes that the peer links have yet to write.", float64(status.PeerQueueBytes))
+	collect("address_unreachable", "1 if peers cannot connect to this server's published addresses.", float64(min(len(status.AddressError), 1)))
+	collect("duplicate_identities", "Servers, this one included, whose identity several running processes use.", float64(len(status.DuplicateHosts)))
 	causes := map[string]int{string(membership.DiscardAbandoned): 0, string(membership.DiscardForeign): 0}
 	if node.DiscardCause != "" {
 		causes[string(node.DiscardCause)] = 1
@@ -151,11 +151,11 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	}
 	collectMetric(output, prometheus.GaugeValue, "migration_awaited_servers",
 		"Servers for which the migration of an earlier release's data waits.", "reason", waits)
-	if report.SnapshotAgeSeconds != nil {
-		collect("snapshot_age_seconds", "Time since the last snapshot of the data directory.", *report.SnapshotAgeSeconds)
+	if status.SnapshotAgeSeconds != nil {
+		collect("snapshot_age_seconds", "Time since the last snapshot of the data directory.", *status.SnapshotAgeSeconds)
 	}
 	collectMetric(output, prometheus.GaugeValue, "peers", "Other servers, by what is known of them.", "condition", map[string]int{
-		"connected": report.ConnectedPeers, "live": node.LivePeers.Len(), "serving": node.ServingPeers.Len(),
+		"connected": status.ConnectedPeers, "live": node.LivePeers.Len(), "serving": node.ServingPeers.Len(),
 	})
 	collectMetric(output, prometheus.GaugeValue, "queue_depth", "Items waiting in each queue.", "queue", map[string]int{
 		"unsynced_messages": node.UnsyncedMessages, "pending_fixes": node.PendingFixCoins, "held_fixes": node.Gateway.HeldCoins,
@@ -163,8 +163,8 @@ func collectGauges(output chan<- prometheus.Metric, report *Report) {
 	})
 }
 
-func collectCounters(output chan<- prometheus.Metric, report *Report) {
-	totals, notices := &report.Node.Counters, &report.Node.Gateway
+func collectCounters(output chan<- prometheus.Metric, status *Status) {
+	totals, notices := &status.Node.Counters, &status.Node.Gateway
 	type values = map[string]uint64
 	collect := func(name, help, label string, values values) {
 		collectMetric(output, prometheus.CounterValue, name+"_total", help, label, values)
@@ -180,7 +180,7 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 	collect("fixes", "Coins in fix requests; every result but pass is a refusal.", "result", fixResults)
 	collect("refusals", "Frames and messages that were not served.", "reason", values{
 		"unknown_key": totals.UnknownKeyFrames, "malformed": totals.MalformedRequests + totals.MalformedPeerMessages, "rate_limited": totals.RateLimitedFrames,
-		"busy": totals.BusyReplies, "wire_version": report.WalletTraffic.OtherVersionPackets, "relay_overloaded": totals.DroppedFrames,
+		"busy": totals.BusyReplies, "wire_version": status.WalletTraffic.OtherVersionPackets, "relay_overloaded": totals.DroppedFrames,
 	})
 	collect("tickets", "Repair tickets.", "event", values{
 		"issued": totals.TicketsIssued, "checked": totals.TicketsChecked, "expired": totals.TicketsExpired, "invalid": totals.TicketsInvalid,
@@ -196,11 +196,11 @@ func collectCounters(output chan<- prometheus.Metric, report *Report) {
 	collect("rollback_conflicts", "Coins of which a peer held a record that only corrupt data or too many rollbacks explain.", "", values{"": totals.RollbackConflicts})
 	collect("catch_up_bytes", "Bytes exchanged by catch-up.", "", values{"": totals.CatchUpBytes})
 	collect("mint_votes", "Votes for new coins, which the mint key authorized.", "", values{"": totals.MintVotes})
-	collect("evicted_streams", "Wallet TCP connections closed for lack of a slot or of memory.", "", values{"": report.WalletTraffic.EvictedStreams})
+	collect("evicted_streams", "Wallet TCP connections closed for lack of a slot or of memory.", "", values{"": status.WalletTraffic.EvictedStreams})
 	collect("datagrams", "UDP datagrams.", "direction", values{
-		"sent": report.WalletTraffic.DatagramsSent, "received": report.WalletTraffic.DatagramsReceived,
+		"sent": status.WalletTraffic.DatagramsSent, "received": status.WalletTraffic.DatagramsReceived,
 	})
 	collect("dropped_messages", "Outgoing messages lost to a full queue or a missing connection.", "destination", values{
-		"wallet": report.WalletTraffic.Dropped, "peer": report.PeerTraffic.Dropped,
+		"wallet": status.WalletTraffic.Dropped, "peer": status.PeerTraffic.Dropped,
 	})
 }

@@ -21,12 +21,12 @@ import (
 
 const testFleetID = "07000000000000000000000000000000"
 
-// startStatusListeners serves one status listener for each of getReports, as one fleet.
-func startStatusListeners(t *testing.T, metrics *Metrics, getReports ...func() *Report) *fleet.Fleet {
+// startStatusListeners serves one status listener for each of getStatuses, as one fleet.
+func startStatusListeners(t *testing.T, metrics *Metrics, getStatuses ...func() *Status) *fleet.Fleet {
 	t.Helper()
-	description := &fleet.Fleet{ID: fleet.ID{7}, Servers: make([]fleet.Server, len(getReports))}
-	for index, getReport := range getReports {
-		listener := httptest.NewUnstartedServer(NewHandler(Source{Metrics: metrics, GetFleet: func() *fleet.Fleet { return description }, GetReport: getReport}))
+	description := &fleet.Fleet{ID: fleet.ID{7}, Servers: make([]fleet.Server, len(getStatuses))}
+	for index, getStatus := range getStatuses {
+		listener := httptest.NewUnstartedServer(NewHandler(Source{Metrics: metrics, GetFleet: func() *fleet.Fleet { return description }, GetStatus: getStatus}))
 		defer listener.Start() // Once description is complete.
 		t.Cleanup(listener.Close)
 		description.Servers[index].StatusAddress = listener.Listener.Addr().String()
@@ -34,7 +34,7 @@ func startStatusListeners(t *testing.T, metrics *Metrics, getReports ...func() *
 	return description
 }
 
-func returnReport(report Report) func() *Report { return func() *Report { return &report } }
+func returnStatus(status Status) func() *Status { return func() *Status { return &status } }
 
 func sendRequest(t *testing.T, description *fleet.Fleet, method, path string) (statusCode int, body string) {
 	t.Helper()
@@ -58,23 +58,23 @@ func TestRoutes(t *testing.T) {
 		{StateStalled, "GET", "/readyz", 503}, {StateCatchUp, "GET", "/readyz", 503}, {StateServing, "GET", "/readyz", 200}, {StateServing, "GET", "/", 200},
 		{StateServing, "GET", "/snapshot", 404}, {StateServing, "POST", "/snapshot", 405},
 	} {
-		description := startStatusListeners(t, NewMetrics(), returnReport(Report{State: test.state}))
+		description := startStatusListeners(t, NewMetrics(), returnStatus(Status{State: test.state}))
 		if actual, _ := sendRequest(t, description, test.method, test.path); actual != test.expected {
 			t.Errorf("%s %s in state %s: status %d, expected %d", test.method, test.path, test.state, actual, test.expected)
 		}
 	}
 }
 
-func TestMetricsMatchReportAlertsAndManual(t *testing.T) {
-	report, metrics := Report{State: StateServing, Node: server.Status{Coins: store.Counts{WithoutNumber: 42, Fenced: 3}}}, NewMetrics()
-	report.SnapshotAgeSeconds = new(7.0)
-	report.Node.Counters.FixResults[replica.ResultTicketExpired] = 5
+func TestMetricsMatchStatusAlertsAndManual(t *testing.T) {
+	status, metrics := Status{State: StateServing, Node: server.Status{Coins: store.Counts{WithoutNumber: 42, Fenced: 3}}}, NewMetrics()
+	status.SnapshotAgeSeconds = new(7.0)
+	status.Node.Counters.FixResults[replica.ResultTicketExpired] = 5
 	metrics.NewObserver().PeerLatency(4, time.Second)
 	metrics.NewObserver().TicketAge(2 * time.Second)
-	_, body := sendRequest(t, startStatusListeners(t, metrics, returnReport(report)), "GET", "/metrics")
-	_, fleetBody := sendRequest(t, startStatusListeners(t, metrics, returnReport(report)), "GET", "/metrics/fleet")
+	_, body := sendRequest(t, startStatusListeners(t, metrics, returnStatus(status)), "GET", "/metrics")
+	_, fleetBody := sendRequest(t, startStatusListeners(t, metrics, returnStatus(status)), "GET", "/metrics/fleet")
 	relayResponse := httptest.NewRecorder()
-	NewRelayHandler(func() *RelayReport { return new(RelayReport) }).
+	NewRelayHandler(func() *RelayStatus { return new(RelayStatus) }).
 		ServeHTTP(relayResponse, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil))
 	body += fleetBody
 	relayBody := relayResponse.Body.String()
@@ -110,23 +110,23 @@ func TestMetricsMatchReportAlertsAndManual(t *testing.T) {
 	}
 }
 
-func TestFleetReportCountsOnlyExpectedServers(t *testing.T) {
+func TestFleetStatusCountsOnlyExpectedServers(t *testing.T) {
 	description := startStatusListeners(t, NewMetrics(),
-		returnReport(Report{Fleet: testFleetID, Server: 0, State: StateServing, Node: server.Status{Coins: store.Counts{WithoutNumber: 9}}}),
-		returnReport(Report{Fleet: testFleetID, Server: 1, State: StateCatchUp, Node: server.Status{ComparedBlocks: 1, TotalBlocks: 4}}),
-		returnReport(Report{Fleet: "other", Server: 2, State: StateServing}),
-		returnReport(Report{Fleet: testFleetID, Server: 0, State: StateServing}),
-		returnReport(Report{Fleet: testFleetID, Server: 4, State: "\x1b[2J"}),
+		returnStatus(Status{Fleet: testFleetID, Server: 0, State: StateServing, Node: server.Status{Coins: store.Counts{WithoutNumber: 9}}}),
+		returnStatus(Status{Fleet: testFleetID, Server: 1, State: StateCatchUp, Node: server.Status{ComparedBlocks: 1, TotalBlocks: 4}}),
+		returnStatus(Status{Fleet: "other", Server: 2, State: StateServing}),
+		returnStatus(Status{Fleet: testFleetID, Server: 0, State: StateServing}),
+		returnStatus(Status{Fleet: testFleetID, Server: 4, State: "\x1b[2J"}),
 	)
 	silent := httptest.NewUnstartedServer(nil)
 	defer silent.Close()
 	description.Servers = append(description.Servers, fleet.Server{Addresses: fleet.Addresses{StatusAddress: silent.Listener.Addr().String()}})
-	report := new(Sampler).Sample(t.Context(), description, 2*time.Second)
-	if report.ServingCount != 1 || report.FracturedCoins != 9 || report.Servers[1].CatchUpProgress != 0.25 {
-		t.Errorf("report %+v, expected 1 serving, 9 fractured and server 1 at 0.25", report)
+	status := new(Sampler).Sample(t.Context(), description, 2*time.Second)
+	if status.ServingCount != 1 || status.FracturedCoins != 9 || status.Servers[1].CatchUpProgress != 0.25 {
+		t.Errorf("status %+v, expected 1 serving, 9 fractured and server 1 at 0.25", status)
 	}
 	for index, expected := range map[int]string{2: `fleet "other"`, 3: "as server 0", 4: `unknown state "\x1b[2J"`, 5: "timeout"} {
-		if actual := report.Servers[index]; actual.State != StateUnreachable || !strings.Contains(actual.Error, expected) {
+		if actual := status.Servers[index]; actual.State != StateUnreachable || !strings.Contains(actual.Error, expected) {
 			t.Errorf("server %d is %+v, expected it unreachable with %q", index, actual, expected)
 		}
 	}
@@ -134,11 +134,11 @@ func TestFleetReportCountsOnlyExpectedServers(t *testing.T) {
 
 func TestPagesShareFleetSamples(t *testing.T) {
 	var sampleCount atomic.Int64
-	description := startStatusListeners(t, NewMetrics(), func() *Report {
+	description := startStatusListeners(t, NewMetrics(), func() *Status {
 		sampleCount.Add(1)
-		return &Report{Fleet: testFleetID, State: StateServing}
+		return &Status{Fleet: testFleetID, State: StateServing}
 	})
-	sampleCount.Store(0) // Registering the metrics reads one report, and each sample two.
+	sampleCount.Store(0) // Registering the metrics reads one status, and each sample two.
 	start := time.Now()
 	var page struct{ History History }
 	for range 50 {
@@ -167,12 +167,12 @@ func TestHistoryGivesARateOnlyDuringRepairs(t *testing.T) {
 		{101, 350, 550, StateServing, 0}, {102, 300, 600, StateServing, 50},
 		{103, 0, 900, StateServing, 0}, {1000, 0, 900, StateServing, 0},
 	} {
-		report := &FleetReport{Time: time.Unix(int64(step.second), 0), Servers: []ServerSummary{
+		status := &FleetStatus{Time: time.Unix(int64(step.second), 0), Servers: []ServerSummary{
 			{State: step.state, FracturedCoins: step.fracturedCoins, acceptedFixes: uint64(step.acceptedFixes)},
 		}}
-		history.add(report)
-		if report.HealRate != step.expectedRate || history[len(history)-1].FollowsGap != (step.second == 100) {
-			t.Errorf("%+v: rate %v, and sample %+v", step, report.HealRate, history[len(history)-1])
+		history.add(status)
+		if status.HealRate != step.expectedRate || history[len(history)-1].FollowsGap != (step.second == 100) {
+			t.Errorf("%+v: rate %v, and sample %+v", step, status.HealRate, history[len(history)-1])
 		}
 	}
 	if len(history) != 1 {
@@ -185,15 +185,15 @@ func TestRateIgnoresTheWaitBeforeARepair(t *testing.T) {
 	var history History
 	estimateCount := 0
 	for index, healedCount := range healedCounts {
-		report := &FleetReport{Time: time.UnixMilli(int64(500 * index)), Servers: []ServerSummary{
+		status := &FleetStatus{Time: time.UnixMilli(int64(500 * index)), Servers: []ServerSummary{
 			{State: StateServing, FracturedCoins: 240_000 - healedCount, acceptedFixes: uint64(healedCount)},
 		}}
-		history.add(report)
+		history.add(status)
 		// The repair starts after sample 8, and samples are half a second apart.
-		if expected := float64(2*healedCount) / float64(index-8); report.HealRate != 0 && report.HealRate != expected {
-			t.Errorf("sample %d has rate %v, expected %v", index, report.HealRate, expected)
+		if expected := float64(2*healedCount) / float64(index-8); status.HealRate != 0 && status.HealRate != expected {
+			t.Errorf("sample %d has rate %v, expected %v", index, status.HealRate, expected)
 		}
-		if report.HealRate > 0 {
+		if status.HealRate > 0 {
 			estimateCount++
 		}
 	}
@@ -208,7 +208,7 @@ func TestSlowSyncThresholdEndsABucket(t *testing.T) {
 	if threshold == nil {
 		t.Fatalf("alerts.yml has no threshold for the sync duration, with error %v", err)
 	}
-	_, body := sendRequest(t, startStatusListeners(t, NewMetrics(), returnReport(Report{State: StateServing})), http.MethodGet, "/metrics")
+	_, body := sendRequest(t, startStatusListeners(t, NewMetrics(), returnStatus(Status{State: StateServing})), http.MethodGet, "/metrics")
 	if expected := `sync_duration_seconds_bucket{le="` + string(threshold[1]) + `"}`; !strings.Contains(body, expected) {
 		t.Errorf("/metrics has no %s", expected)
 	}
@@ -223,7 +223,7 @@ func TestConcurrentPeerLatenciesShareOneSeries(t *testing.T) {
 		reporters.Go(func() { observer.PeerLatency(4, time.Second) })
 	}
 	reporters.Wait()
-	_, body := sendRequest(t, startStatusListeners(t, metrics, returnReport(Report{})), "GET", "/metrics")
+	_, body := sendRequest(t, startStatusListeners(t, metrics, returnStatus(Status{})), "GET", "/metrics")
 	if expected := `peer_latency_seconds_count{peer="4"} 2`; !strings.Contains(body, expected) {
 		t.Errorf("no sample %s%s", metricPrefix, expected)
 	}

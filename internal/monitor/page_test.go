@@ -43,10 +43,10 @@ func (p *pageTest) startPageServer(t *testing.T) string {
 func (p *pageTest) addSamples(t *testing.T, oldest, newest int) {
 	history := p.view.sampler.History
 	p.view.sampler.History = nil
-	report := p.view.sampler.Sample(t.Context(), p.description, testTimeout)
+	status := p.view.sampler.Sample(t.Context(), p.description, testTimeout)
 	for age := oldest; age >= newest; age-- {
-		report.Time = time.Now().Add(-time.Duration(age) * time.Second)
-		history.add(report)
+		status.Time = time.Now().Add(-time.Duration(age) * time.Second)
+		history.add(status)
 	}
 	p.view.sampler.History = history
 }
@@ -64,7 +64,7 @@ func TestPageInBrowser(t *testing.T) {
 		{"relays", func(_ *testing.T, p *pageTest) {
 			address := netip.MustParseAddrPort("192.0.2.17:7400")
 			p.servers[3].update(func() {
-				p.servers[3].report.Node.Relays = []relaytable.Description{
+				p.servers[3].status.Node.Relays = []relaytable.Description{
 					{Address: address, IsReady: true, Subscribers: 1200, LinkedServers: 25}, {Address: address},
 				}
 			})
@@ -82,9 +82,9 @@ func TestPageInBrowser(t *testing.T) {
 			`!<li class="bad"`, `"rate">–`, "!Time left"}},
 		{"no_spare_server", func(_ *testing.T, p *pageTest) {
 			p.servers[14].update(func() {
-				p.servers[14].report.State, p.servers[14].report.Node.ComparedBlocks, p.servers[14].report.Node.TotalBlocks = StateCatchUp, 1, 4
+				p.servers[14].status.State, p.servers[14].status.Node.ComparedBlocks, p.servers[14].status.Node.TotalBlocks = StateCatchUp, 1, 4
 			})
-			p.servers[15].update(func() { p.servers[15].report.Fleet = "<i>markup</i>" })
+			p.servers[15].update(func() { p.servers[15].status.Fleet = "<i>markup</i>" })
 			for _, stopped := range p.servers[16:] {
 				stopped.Close()
 			}
@@ -100,7 +100,7 @@ func TestPageInBrowser(t *testing.T) {
 			putCoins(p.servers[7:8], 0, 2000, fractured)
 			p.addSamples(t, 90, 60)
 			putCoins(p.servers[7:8], 0, 1500, passing)
-			p.servers[7].update(func() { p.servers[7].report.Node.Counters.FixResults[replica.ResultPass] = 1500 })
+			p.servers[7].update(func() { p.servers[7].status.Node.Counters.FixResults[replica.ResultPass] = 1500 })
 		}, []string{`class="line".*class="line"`, `"rate">–`}},
 		{"stale", func(t *testing.T, p *pageTest) {
 			putCoins(p.servers[7:8], 0, 2000, fractured)
@@ -110,7 +110,7 @@ func TestPageInBrowser(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			p := &pageTest{testFleet: startTestFleet(t)}
-			p.view = &fleetHandler{timeout: testTimeout, source: Source{GetFleet: func() *fleet.Fleet { return p.description }, GetReport: p.servers[0].getReport}}
+			p.view = &fleetHandler{timeout: testTimeout, source: Source{GetFleet: func() *fleet.Fleet { return p.description }, GetStatus: p.servers[0].getStatus}}
 			p.answerCount.Store(math.MaxInt64)
 			putCoins(p.servers, 0, 5000, passing)
 			test.prepare(t, p)

@@ -51,14 +51,14 @@ func (h *probeHandler) ServeHTTP(response http.ResponseWriter, request *http.Req
 		return
 	}
 	writeJSON(response, h.results[index].get(func() ([]byte, time.Duration) {
-		report := h.source.GetReport()
-		probe := Probe{Fleet: report.Fleet, Observer: report.Server, DuplicateHosts: report.DuplicateHosts[index]}
+		status := h.source.GetStatus()
+		probe := Probe{Fleet: status.Fleet, Observer: status.Server, DuplicateHosts: status.DuplicateHosts[index]}
 		var dialer transport.Dialer // A probe also tests the name, so it uses no earlier lookup.
 		sendProbeDatagrams(&dialer, servers[index].Address)
 		for _, address := range []string{servers[index].Address, servers[index].PeerAddress} {
 			err := probeStream(&dialer, address)
 			if err != nil {
-				probe.AddressError = fmt.Sprintf("server %d cannot connect to %s: %s", report.Server, address, describeNetworkError(err))
+				probe.AddressError = fmt.Sprintf("server %d cannot connect to %s: %s", status.Server, address, describeNetworkError(err))
 				break
 			}
 		}

@@ -19,8 +19,8 @@ type Problem struct {
 	Text       string `json:"text"`
 }
 
-// listProblems returns the problems of report, the critical ones first.
-func listProblems(report *FleetReport) []Problem {
+// listProblems returns the problems of status, the critical ones first.
+func listProblems(status *FleetStatus) []Problem {
 	critical, others, printer := []Problem{}, []Problem{}, message.NewPrinter(language.English)
 	addCritical := func(format string, values ...any) {
 		critical = append(critical, Problem{true, printer.Sprintf(format, values...)})
@@ -28,47 +28,47 @@ func listProblems(report *FleetReport) []Problem {
 	addWarning := func(format string, values ...any) {
 		others = append(others, Problem{false, printer.Sprintf(format, values...)})
 	}
-	switch spareCount := report.ServingCount - report.Quorum; {
+	switch spareCount := status.ServingCount - status.Quorum; {
 	case spareCount < 0:
-		addCritical("No quorum: payments need %d servers", report.Quorum)
-	case report.ServingCount == len(report.Servers):
+		addCritical("No quorum: payments need %d servers", status.Quorum)
+	case status.ServingCount == len(status.Servers):
 	case spareCount == 0:
 		addCritical("No spare server: payments stop if one more fails")
-	case report.ServingCount < report.SafeANCount:
+	case status.ServingCount < status.SafeANCount:
 		addCritical("Many servers down: payments stop if %d more fail; restore no server", spareCount+1)
 	default:
-		addWarning("Degraded: %d not serving, so the counts of coins are lower bounds", len(report.Servers)-report.ServingCount)
+		addWarning("Degraded: %d not serving, so the counts of coins are lower bounds", len(status.Servers)-status.ServingCount)
 	}
-	if indexes := report.ListServers(func(server ServerSummary) bool {
-		return slices.Contains(reportedStates, server.State) && server.WireVersion != wire.Version
+	if indexes := status.ListServers(func(server ServerSummary) bool {
+		return slices.Contains(statusStates, server.State) && server.WireVersion != wire.Version
 	}); len(indexes) > 0 {
 		addCritical("Servers %v do not use this program's wire version, %d: servers and wallets talk only within one version", indexes, wire.Version)
 	}
-	if indexes := report.ListServers(func(server ServerSummary) bool { return server.FleetSequence > report.Sequence }); len(indexes) > 0 {
-		addWarning("Servers %v report a later fleet file than sequence %d: use theirs", indexes, report.Sequence)
+	if indexes := status.ListServers(func(server ServerSummary) bool { return server.FleetSequence > status.Sequence }); len(indexes) > 0 {
+		addWarning("Servers %v report a later fleet file than sequence %d: use theirs", indexes, status.Sequence)
 	}
-	if indexes := report.ListServers(func(server ServerSummary) bool {
-		return slices.Contains(reportedStates, server.State) && server.FleetSequence < report.Sequence
+	if indexes := status.ListServers(func(server ServerSummary) bool {
+		return slices.Contains(statusStates, server.State) && server.FleetSequence < status.Sequence
 	}); len(indexes) > 0 {
-		addWarning("Servers %v have not adopted succession %d, and accept retired keys: install this fleet file there", indexes, report.Sequence)
+		addWarning("Servers %v have not adopted succession %d, and accept retired keys: install this fleet file there", indexes, status.Sequence)
 	}
 	for _, wait := range votes.Waits {
-		index := slices.IndexFunc(report.Servers, func(server ServerSummary) bool { return server.MigrationWait == wait })
+		index := slices.IndexFunc(status.Servers, func(server ServerSummary) bool { return server.MigrationWait == wait })
 		if index >= 0 {
 			addWarning("The migration on server %d waits for servers %v, because %s",
-				index, report.Servers[index].MigrationServers, wait.Describe())
+				index, status.Servers[index].MigrationServers, wait.Describe())
 		}
 	}
-	if stalled := report.ListServers(func(server ServerSummary) bool { return server.State == StateStalled }); len(stalled) > 0 {
+	if stalled := status.ListServers(func(server ServerSummary) bool { return server.State == StateStalled }); len(stalled) > 0 {
 		addCritical("Stalled disks, whose syncs do not return: servers %v", stalled)
 	}
-	if index := slices.IndexFunc(report.Servers, func(server ServerSummary) bool {
-		return server.lacksPeers(report.ServingCount) && !server.isConnecting
+	if index := slices.IndexFunc(status.Servers, func(server ServerSummary) bool {
+		return server.lacksPeers(status.ServingCount) && !server.isConnecting
 	}); index >= 0 {
 		addWarning("Server %d hears only %d of the %d others that serve: check the peer ports",
-			index, report.Servers[index].LivePeers, report.ServingCount-1)
+			index, status.Servers[index].LivePeers, status.ServingCount-1)
 	}
-	for _, server := range report.Servers {
+	for _, server := range status.Servers {
 		// %q keeps a server's text from reaching a terminal as control characters.
 		if len(server.DuplicateHosts) > 0 {
 			addCritical("Several processes run with the identity of server %d, at %.200q: stop all but one", server.Server, strings.Join(server.DuplicateHosts, ", "))
@@ -84,21 +84,21 @@ func listProblems(report *FleetReport) []Problem {
 			addCritical("Server %d is unreachable at its published address: %.400q", server.Server, server.AddressError)
 		}
 	}
-	if slices.ContainsFunc(report.Servers, func(server ServerSummary) bool { return server.RollbackConflicts > 0 && server.FencedCoins > 0 }) {
+	if slices.ContainsFunc(status.Servers, func(server ServerSummary) bool { return server.RollbackConflicts > 0 && server.FencedCoins > 0 }) {
 		addCritical("Rollback bound exceeded: start all servers, and restore none")
-	} else if index := slices.IndexFunc(report.Servers, func(server ServerSummary) bool { return server.HasConflict }); index >= 0 {
+	} else if index := slices.IndexFunc(status.Servers, func(server ServerSummary) bool { return server.HasConflict }); index >= 0 {
 		addCritical("Servers disagree on a coin's owner: the log of server %d names them", index)
 	}
-	if report.FencedCoins > 0 {
-		addWarning("Fenced coins, which recovery has not cleared: %d; 'fleet fenced' lists them", report.FencedCoins)
+	if status.FencedCoins > 0 {
+		addWarning("Fenced coins, which recovery has not cleared: %d; 'fleet fenced' lists them", status.FencedCoins)
 	}
-	if report.FracturedCoins > 0 {
+	if status.FracturedCoins > 0 {
 		addWarning("Fractured coins, which stay spendable and heal when their wallets are online: %d; "+
-			"the fewest ANs are %d", report.FracturedCoins, report.FewestANs)
+			"the fewest ANs are %d", status.FracturedCoins, status.FewestANs)
 	}
-	if behind := report.ListServersBehind(); len(behind) > 0 {
+	if behind := status.ListServersBehind(); len(behind) > 0 {
 		addWarning("Servers %v are still learning which transfers they missed, so the counts of coins are lower bounds", behind)
-	} else if !report.IsComplete && report.ServingCount == len(report.Servers) {
+	} else if !status.IsComplete && status.ServingCount == len(status.Servers) {
 		addWarning("A server's list of coins did not arrive, so the counts of coins are lower bounds")
 	}
 	return append(critical, others...)

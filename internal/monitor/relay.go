@@ -16,8 +16,8 @@ import (
 	"example.com/lodestone/internal/transport"
 )
 
-// RelayReport is what one process of a separate relay says about itself.
-type RelayReport struct {
+// RelayStatus is what one process of a separate relay says about itself.
+type RelayStatus struct {
 	Fleet string `json:"fleet"`
 	// Server is the operator's server.
 	Server            int              `json:"server"`
@@ -32,30 +32,30 @@ type RelayReport struct {
 	Node              relaynode.Status `json:"node"`
 }
 
-// FetchRelayReport returns the report of the relay whose status listener is at address.
-func FetchRelayReport(ctx context.Context, address string) (*RelayReport, error) {
-	report := new(RelayReport)
-	if err := fetchJSON(ctx, address, statusPath, report); err != nil {
+// FetchRelayStatus returns the status of the relay whose status listener is at address.
+func FetchRelayStatus(ctx context.Context, address string) (*RelayStatus, error) {
+	status := new(RelayStatus)
+	if err := fetchJSON(ctx, address, statusPath, status); err != nil {
 		return nil, err
 	}
-	return report, nil
+	return status, nil
 }
 
 // NewRelayHandler returns the routes of a relay's status listener. All are GET; docs/relays.md lists them.
-func NewRelayHandler(getReport func() *RelayReport) http.Handler {
+func NewRelayHandler(getStatus func() *RelayStatus) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(buildinfo.NewCollector())
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { collectRelayMetrics(output, getReport()) }))
+		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { collectRelayMetrics(output, getStatus()) }))
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	for _, pattern := range []string{"GET /{$}", "GET " + statusPath} {
 		routes.HandleFunc(pattern, func(response http.ResponseWriter, _ *http.Request) {
-			writeJSON(response, encodeJSON(getReport()))
+			writeJSON(response, encodeJSON(getStatus()))
 		})
 	}
 	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
-		if getReport().Node.IsReady {
+		if getStatus().Node.IsReady {
 			_, _ = fmt.Fprintln(response, "ready")
 		} else {
 			http.Error(response, "not ready", http.StatusServiceUnavailable)
@@ -64,8 +64,8 @@ func NewRelayHandler(getReport func() *RelayReport) http.Handler {
 	return routes
 }
 
-func collectRelayMetrics(output chan<- prometheus.Metric, report *RelayReport) {
-	node, counts := &report.Node, &report.Node.Gateway
+func collectRelayMetrics(output chan<- prometheus.Metric, status *RelayStatus) {
+	node, counts := &status.Node, &status.Node.Gateway
 	type values = map[string]uint64
 	collectGauge := func(name, help string, value int) {
 		collectMetric(output, prometheus.GaugeValue, "relay_"+name, help, "", map[string]int{"": value})
@@ -83,7 +83,7 @@ func collectRelayMetrics(output chan<- prometheus.Metric, report *RelayReport) {
 	collectGauge("waiting_wallets", "Standing repairs in the queues.", counts.WaitingWallets)
 	collectGauge("held_coins", "Coins in the fixes that their targets have not answered.", counts.HeldCoins)
 	collectGauge("certificate_remaining_seconds", "Time until the certificate expires.",
-		int(time.Until(report.CertificateExpiry).Seconds()))
+		int(time.Until(status.CertificateExpiry).Seconds()))
 	collectCounter("requests", "Authenticated wallet requests.", "operation",
 		values{"poll": node.Polls, "collect": node.Collects})
 	collectCounter("refusals", "Frames and messages that were not served.", "reason",
@@ -93,12 +93,12 @@ func collectRelayMetrics(output chan<- prometheus.Metric, report *RelayReport) {
 		"fix_forwarded": node.ForwardedFixes, "notice_lapsed": counts.NoticesLapsed,
 	})
 	collectCounter("datagrams", "UDP datagrams.", "direction",
-		values{"sent": report.WalletTraffic.DatagramsSent, "received": report.WalletTraffic.DatagramsReceived})
+		values{"sent": status.WalletTraffic.DatagramsSent, "received": status.WalletTraffic.DatagramsReceived})
 	collectCounter("dropped_messages", "Outgoing messages lost to a full queue or a missing connection.", "destination",
-		values{"wallet": report.WalletTraffic.Dropped, "server": report.ServerTraffic.Dropped})
+		values{"wallet": status.WalletTraffic.Dropped, "server": status.ServerTraffic.Dropped})
 }
 
-func (r *Report) countReadyRelays() (count int) {
+func (r *Status) countReadyRelays() (count int) {
 	for _, relay := range r.Node.Relays {
 		if relay.IsReady {
 			count++

@@ -13,18 +13,18 @@ import (
 )
 
 const (
-	// maxListedCoins bounds FleetReport.AtRiskCoinIDs.
+	// maxListedCoins bounds FleetStatus.AtRiskCoinIDs.
 	maxListedCoins = 100
 	// maxSampleDelay is how late a sample may be before the earlier counts are forgotten.
 	maxSampleDelay = 1500 * time.Millisecond
 )
 
-// Sampler produces successive reports of one fleet. Its zero value is ready for
+// Sampler produces successive statuses of one fleet. Its zero value is ready for
 // use. It is not safe for concurrent use.
 type Sampler struct {
 	History History
 	// servers holds what each server reported when it last served. The totals omit
-	// a server that has stopped serving, because it may have been repaired after that report.
+	// a server that has stopped serving, because it may have been repaired after that status.
 	servers [fleet.ServerCount]serverCoins
 	// observations holds the recent summaries, oldest first.
 	observations []observation
@@ -40,31 +40,31 @@ type serverCoins struct {
 	lists coinLists
 }
 
-// Sample returns the current report of the fleet. It waits up to timeout for the
-// servers' reports, and then up to twice as long for their lists of coins.
-func (s *Sampler) Sample(ctx context.Context, description *fleet.Fleet, timeout time.Duration) *FleetReport {
+// Sample returns the current status of the fleet. It waits up to timeout for the
+// servers' statuses, and then up to twice as long for their lists of coins.
+func (s *Sampler) Sample(ctx context.Context, description *fleet.Fleet, timeout time.Duration) *FleetStatus {
 	// A server may have been repaired and stopped while nobody sampled it.
 	if time.Since(s.sampledAt) > s.getInterval()+maxSampleDelay {
 		clear(s.servers[:])
 	}
-	report := &FleetReport{
+	status := &FleetStatus{
 		Fleet: formatFleetID(description), Sequence: description.GetSequence(), Time: time.Now(), Quorum: description.Size().PaymentQuorum(), SafeANCount: description.Size().FastQuorum(),
 		Servers: s.fetchSummaries(ctx, description, timeout),
 	}
-	for index, summary := range report.Servers {
+	for index, summary := range status.Servers {
 		if summary.State == StateServing {
-			report.ServingCount++
+			status.ServingCount++
 			s.servers[index].fracturedCount, s.servers[index].fencedCount = summary.FracturedCoins, summary.FencedCoins
 		}
 	}
-	hasAllLists := s.updateLists(ctx, report.Servers, 2*timeout)
-	report.IsComplete = hasAllLists && report.ServingCount == len(report.Servers) && len(report.ListServersBehind()) == 0
+	hasAllLists := s.updateLists(ctx, status.Servers, 2*timeout)
+	status.IsComplete = hasAllLists && status.ServingCount == len(status.Servers) && len(status.ListServersBehind()) == 0
 	start := time.Now()
-	s.countCoins(report)
+	s.countCoins(status)
 	s.countDuration, s.sampledAt = time.Since(start), time.Now()
-	s.History.add(report)
-	report.Problems = listProblems(report)
-	return report
+	s.History.add(status)
+	status.Problems = listProblems(status)
+	return status
 }
 
 // getInterval returns the least time from the last sample to the next that bounds the cost of sampling.
@@ -95,10 +95,10 @@ func (s *Sampler) updateLists(ctx context.Context, summaries []ServerSummary, ti
 	return errors.Join(failures...) == nil
 }
 
-func (s *Sampler) countCoins(report *FleetReport) {
+func (s *Sampler) countCoins(status *FleetStatus) {
 	var fractured, fenced distinctCounter
-	for index := range report.Servers {
-		summary, server := &report.Servers[index], s.servers[index]
+	for index := range status.Servers {
+		summary, server := &status.Servers[index], s.servers[index]
 		switch summary.State {
 		case StateUnreachable:
 			summary.FracturedCoins, summary.FencedCoins = server.fracturedCount, server.fencedCount
@@ -109,12 +109,12 @@ func (s *Sampler) countCoins(report *FleetReport) {
 			fractured.add(summary.FracturedCoins, nil) // A server in catch-up has found at least these.
 		}
 	}
-	report.FracturedCoins, report.FencedCoins = fractured.getCount(), fenced.getCount()
-	report.FewestANs = len(report.Servers) - max(len(fractured.levels), min(report.FracturedCoins, 1))
-	if safeLossCount := len(report.Servers) - report.SafeANCount; len(fractured.levels) > safeLossCount {
+	status.FracturedCoins, status.FencedCoins = fractured.getCount(), fenced.getCount()
+	status.FewestANs = len(status.Servers) - max(len(fractured.levels), min(status.FracturedCoins, 1))
+	if safeLossCount := len(status.Servers) - status.SafeANCount; len(fractured.levels) > safeLossCount {
 		atRisk := fractured.levels[safeLossCount]
-		report.AtRiskCoins, report.AtRiskCoinIDs = int(atRisk.GetCardinality()), make([]uint32, maxListedCoins)
-		report.AtRiskCoinIDs = report.AtRiskCoinIDs[:atRisk.ManyIterator().NextMany(report.AtRiskCoinIDs)]
+		status.AtRiskCoins, status.AtRiskCoinIDs = int(atRisk.GetCardinality()), make([]uint32, maxListedCoins)
+		status.AtRiskCoinIDs = status.AtRiskCoinIDs[:atRisk.ManyIterator().NextMany(status.AtRiskCoinIDs)]
 	}
 }
 

@@ -27,8 +27,8 @@ type testServer struct {
 	coins *store.Store
 
 	mutex  sync.Mutex
-	report Report
-	// unheardPeers is missing from the live peers of the report.
+	status Status
+	// unheardPeers is missing from the live peers of the status.
 	unheardPeers quorum.Set
 	// failingPath answers with an error.
 	failingPath string
@@ -48,10 +48,10 @@ func startTestFleet(t testing.TB) *testFleet {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s := &testServer{coins: coins, report: Report{Fleet: testFleetID, Server: index, State: StateServing, ContactSeconds: 3600, WireVersion: wire.Version}}
+		s := &testServer{coins: coins, status: Status{Fleet: testFleetID, Server: index, State: StateServing, ContactSeconds: 3600, WireVersion: wire.Version}}
 		s.Server = httptest.NewUnstartedServer(s.wrapHandler(NewHandler(Source{
 			Metrics: NewMetrics(), GetFleet: func() *fleet.Fleet { return f.description },
-			GetReport: s.getReport, GetCoinScanner: func() CoinScanner { return coins },
+			GetStatus: s.getStatus, GetCoinScanner: func() CoinScanner { return coins },
 		})))
 		defer s.Start() // Once description is complete.
 		t.Cleanup(s.Close)
@@ -62,12 +62,12 @@ func startTestFleet(t testing.TB) *testFleet {
 	return f
 }
 
-func (s *testServer) getReport() *Report {
+func (s *testServer) getStatus() *Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	report := s.report
-	report.Node.Coins, report.Node.LivePeers = s.coins.GetCounts(), quorum.Size(fleet.ServerCount).All().Without(coin.ServerIndex(report.Server))&^s.unheardPeers
-	return &report
+	status := s.status
+	status.Node.Coins, status.Node.LivePeers = s.coins.GetCounts(), quorum.Size(fleet.ServerCount).All().Without(coin.ServerIndex(status.Server))&^s.unheardPeers
+	return &status
 }
 
 func (s *testServer) update(change func()) {
@@ -124,7 +124,7 @@ func (f *testFleet) takeListBytes() (total int) {
 
 func TestTotalsMatchACountOfEachCoin(t *testing.T) {
 	f, random := startTestFleet(t), rand.New(rand.NewPCG(1, 2))
-	var expected FleetReport
+	var expected FleetStatus
 	expected.FewestANs = fleet.ServerCount
 	for _, first := range []coin.ID{0, 4000, 1<<16 - 100, 1<<32 - 300} {
 		for offset := range coin.ID(300) {
@@ -143,7 +143,7 @@ func TestTotalsMatchACountOfEachCoin(t *testing.T) {
 	actual := new(Sampler).Sample(t.Context(), f.description, testTimeout)
 	if !actual.IsComplete || actual.FracturedCoins != expected.FracturedCoins || actual.FencedCoins != expected.FencedCoins || actual.FewestANs != expected.FewestANs ||
 		actual.AtRiskCoins != len(expected.AtRiskCoinIDs) || !slices.Equal(actual.AtRiskCoinIDs, expected.AtRiskCoinIDs[:maxListedCoins]) {
-		t.Errorf("report %+v, expected %+v", actual, expected)
+		t.Errorf("status %+v, expected %+v", actual, expected)
 	}
 }
 
@@ -165,9 +165,9 @@ func TestTotalsThroughFaults(t *testing.T) {
 		{"the first two stop", func() { f.servers[0].Close(); f.servers[1].Close() }, 500, false, false},
 	} {
 		step.change()
-		report := sampler.Sample(t.Context(), f.description, testTimeout)
-		if listBytes := f.takeListBytes(); report.FracturedCoins != step.expectedCount || report.IsComplete != step.isComplete || (listBytes > 0) != step.isDownloadExpected {
-			t.Errorf("%+v: %d fractured coins, complete %t, %d bytes of lists", step, report.FracturedCoins, report.IsComplete, listBytes)
+		status := sampler.Sample(t.Context(), f.description, testTimeout)
+		if listBytes := f.takeListBytes(); status.FracturedCoins != step.expectedCount || status.IsComplete != step.isComplete || (listBytes > 0) != step.isDownloadExpected {
+			t.Errorf("%+v: %d fractured coins, complete %t, %d bytes of lists", step, status.FracturedCoins, status.IsComplete, listBytes)
 		}
 	}
 }
@@ -181,8 +181,8 @@ func TestCoinsRepairedBetweenDistantSamplesAreNotCounted(t *testing.T) {
 	putCoins(f.servers[:1], 0, 2000, buildState(true, false))
 	f.servers[0].Close()
 	sampler.sampledAt = sampler.sampledAt.Add(-6 * time.Second)
-	if report := sampler.Sample(t.Context(), f.description, testTimeout); report.FracturedCoins != 0 || report.Servers[0].FracturedCoins != 0 {
-		t.Errorf("%d fractured coins, %d on the stopped server; expected none", report.FracturedCoins, report.Servers[0].FracturedCoins)
+	if status := sampler.Sample(t.Context(), f.description, testTimeout); status.FracturedCoins != 0 || status.Servers[0].FracturedCoins != 0 {
+		t.Errorf("%d fractured coins, %d on the stopped server; expected none", status.FracturedCoins, status.Servers[0].FracturedCoins)
 	}
 }
 
@@ -194,7 +194,7 @@ func TestOnlyAReturnedServerThatLacksTwoPeersRecordsIsBehind(t *testing.T) {
 		summaries[index].Server, summaries[index].State = index, StateServing
 	}
 	markServersBehind(summaries)
-	if actual := (&FleetReport{Servers: summaries}).ListServersBehind(); !slices.Equal(actual, []int{3}) {
+	if actual := (&FleetStatus{Servers: summaries}).ListServersBehind(); !slices.Equal(actual, []int{3}) {
 		t.Errorf("servers %v are behind, expected [3]", actual)
 	}
 }
@@ -228,9 +228,9 @@ func TestProblemsNameTheirCause(t *testing.T) {
 		{25, ServerSummary{RollbackConflicts: 1, HasConflict: true}, "Servers disagree", true},
 		{25, ServerSummary{AddressError: "\x1b[2J"}, `address: "\x1b[2J"`, true},
 	} {
-		report := &FleetReport{ServingCount: test.servingCount, Quorum: 14, SafeANCount: 19, IsComplete: true, Servers: make([]ServerSummary, fleet.ServerCount)}
-		report.Servers[0] = test.server
-		if actual := listProblems(report); len(actual) != 1 || !strings.Contains(actual[0].Text, test.expected) || actual[0].IsCritical != test.isCritical {
+		status := &FleetStatus{ServingCount: test.servingCount, Quorum: 14, SafeANCount: 19, IsComplete: true, Servers: make([]ServerSummary, fleet.ServerCount)}
+		status.Servers[0] = test.server
+		if actual := listProblems(status); len(actual) != 1 || !strings.Contains(actual[0].Text, test.expected) || actual[0].IsCritical != test.isCritical {
 			t.Errorf("%+v: problems %+v", test, actual)
 		}
 	}

@@ -42,18 +42,18 @@ func TestTimeoutStartsAfterTheLookup(t *testing.T) {
 
 func TestPublishedAddressServesWhenTheLocalSocketDoesNot(t *testing.T) {
 	published := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		writeJSON(response, encodeJSON(Report{State: StateServing}))
+		writeJSON(response, encodeJSON(Status{State: StateServing}))
 	}))
 	defer published.Close()
 	address, socketPath := published.Listener.Addr().String(), filepath.Join(t.TempDir(), "s")
-	requireReport := func(situation string) {
+	requireStatus := func(situation string) {
 		t.Helper()
-		report, err := FetchReport(WithLocalServer(t.Context(), address, socketPath), address)
-		if err != nil || report.State != StateServing {
-			t.Errorf("%s: report %+v with error %v, expected that of the published address", situation, report, err)
+		status, err := FetchStatus(WithLocalServer(t.Context(), address, socketPath), address)
+		if err != nil || status.State != StateServing {
+			t.Errorf("%s: status %+v with error %v, expected that of the published address", situation, status, err)
 		}
 	}
-	requireReport("no socket")
+	requireStatus("no socket")
 	listener, err := net.Listen("unix", socketPath)
 	if err != nil {
 		t.Skipf("no Unix socket in the temporary directory: %v", err)
@@ -61,5 +61,5 @@ func TestPublishedAddressServesWhenTheLocalSocketDoesNot(t *testing.T) {
 	earlierRelease := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.NotFoundHandler()}}
 	earlierRelease.Start()
 	defer earlierRelease.Close()
-	requireReport("socket without status routes")
+	requireStatus("socket without status routes")
 }

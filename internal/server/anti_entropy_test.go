@@ -30,11 +30,11 @@ func TestServingServerLearnsEveryMissedRecord(t *testing.T) {
 		if block%4 == 0 {
 			missed[id] = computeIdleState(id, 2+coin.Generation(block%20/16*15))
 		}
-		for _, peer := range f.hosts[1:] {
+		for _, peer := range f.drivers[1:] {
 			peer.node.store.Put(id, computeIdleState(id, 1))
 		}
 	}
-	for _, peer := range f.hosts[1:] {
+	for _, peer := range f.drivers[1:] {
 		for id, state := range missed {
 			peer.node.store.Put(id, state)
 		}
@@ -93,7 +93,7 @@ func TestAntiEntropyIntervalFollowsTheChangeRateAndAPartition(t *testing.T) {
 		t.Errorf("%d passes in 20 s at 20,000 changes a second, expected 2", count)
 	}
 	isPartitioned = true
-	if countPasses(0, 3*time.Second); f.hosts[0].node.writer.members.GetServingPeers() != 0 {
+	if countPasses(0, 3*time.Second); f.drivers[0].node.writer.members.GetServingPeers() != 0 {
 		t.Fatal("the partition left server 0 with serving peers")
 	}
 	isPartitioned = false
@@ -114,8 +114,8 @@ func BenchmarkAntiEntropy(b *testing.B) {
 	coins.PutMeta(nil)
 	f.startServingNode(0, coins)
 	f.runFor(3 * time.Second)
-	host, seconds := f.hosts[0], 0.0
-	timeBefore, bytesBefore := host.getBusyTime(), host.sentBytes
+	driver, seconds := f.drivers[0], 0.0
+	timeBefore, bytesBefore := driver.getBusyTime(), driver.sentBytes
 	for id := coin.ID(0); b.Loop(); seconds += TickInterval.Seconds() {
 		for range changesPerTick {
 			id = coin.ID((uint64(id)*2654435761 + 12345) % uint64(*catchUpCoinCount))
@@ -123,6 +123,6 @@ func BenchmarkAntiEntropy(b *testing.B) {
 		}
 		f.runSteps(1)
 	}
-	b.ReportMetric((host.getBusyTime()-timeBefore).Seconds()/seconds, "cores")
-	b.ReportMetric(float64(host.sentBytes-bytesBefore)/1e3/seconds, "sent-kB/s")
+	b.ReportMetric((driver.getBusyTime()-timeBefore).Seconds()/seconds, "cores")
+	b.ReportMetric(float64(driver.sentBytes-bytesBefore)/1e3/seconds, "sent-kB/s")
 }

@@ -8,7 +8,7 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 )
 
-// The path drops only the datagrams above its MTU, so no server is silent and the Host does not fall back to TCP.
+// The path drops only the datagrams above its MTU, so no server is silent and the Driver does not fall back to TCP.
 // An MTU of 1,000 bytes drops only the fix of 24 coins, and one of 400 the tickets of 8.
 func TestRepairUsesTCPOnAPathThatDropsLargeDatagrams(t *testing.T) {
 	t.Parallel()
@@ -30,7 +30,7 @@ func TestTransferAndCheckUseTCPOnAPathThatDropsLargeDatagrams(t *testing.T) {
 	w := f.openWallet(f.listSavedEntries(ids...))
 	w.mtu = 400
 	isHealthy := false
-	w.Repair(ids, 0, nil, func(report client.RepairReport, err error) { isHealthy = err == nil && len(report.Unhealthy) == 0 })
+	w.Repair(ids, 0, nil, func(result client.RepairResult, err error) { isHealthy = err == nil && len(result.Unhealthy) == 0 })
 	f.waitUntil("the check has passed", 10*time.Second, func() bool { return isHealthy })
 	checkDropCount := w.oversizedCount
 	w.Rotate(ids[:8], 0, 0, func([]client.TransferResult, error) {})

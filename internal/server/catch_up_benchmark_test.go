@@ -40,12 +40,12 @@ func BenchmarkCatchUp(b *testing.B) {
 func reportCatchUpCost(b *testing.B, f *testFleet) {
 	b.Helper()
 	var peerTime time.Duration
-	for _, peer := range f.hosts[1:] {
+	for _, peer := range f.drivers[1:] {
 		peerTime += peer.getBusyTime()
 	}
-	target := f.hosts[0]
+	target := f.drivers[0]
 	b.ReportMetric(target.getBusyTime().Seconds(), "target-s")
-	b.ReportMetric(peerTime.Seconds()/float64(len(f.hosts)-1), "peer-s")
+	b.ReportMetric(peerTime.Seconds()/float64(len(f.drivers)-1), "peer-s")
 	b.ReportMetric(float64(target.sentBytes)/1e6, "sent-MB")
 	b.ReportMetric(float64(target.receivedBytes)/1e6, "received-MB")
 	b.ReportMetric(float64(target.messageCount), "messages")

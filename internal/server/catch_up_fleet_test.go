@@ -17,7 +17,7 @@ import (
 func newCatchUpFleet(t testing.TB, size quorum.Size, getStore func(coin.ServerIndex) *store.Store) *testFleet {
 	t.Helper()
 	f := newTestFleet(t, size)
-	f.isDropped = func(_, to coin.ServerIndex, _ []byte) bool { return f.hosts[to].node == nil }
+	f.isDropped = func(_, to coin.ServerIndex, _ []byte) bool { return f.drivers[to].node == nil }
 	for server := range size.All().Without(0).Members() {
 		f.startServingNode(server, getStore(server))
 	}
@@ -45,7 +45,7 @@ func (f *testFleet) startServingNode(server coin.ServerIndex, coins *store.Store
 // runUntilServing fails unless the target serves within timeout on the fleet's clock.
 func (f *testFleet) runUntilServing(timeout time.Duration) {
 	f.tb.Helper()
-	target := f.hosts[0].node
+	target := f.drivers[0].node
 	for deadline := f.now + timeout; target.GetStatus().Phase != PhaseServing; f.runSteps(1) {
 		if status := target.GetStatus(); f.now > deadline {
 			f.tb.Fatalf("the target compared %d of %d blocks in %v, expected it to serve", status.ComparedBlocks, status.TotalBlocks, timeout)

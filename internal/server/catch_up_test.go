@@ -51,11 +51,11 @@ func requireRecoveryRules(t *testing.T, f *testFleet, getStoredState func(coin.I
 	for id := range coin.ID(catchUpTestCoins + 2*store.BlockSize) {
 		var reports []quorum.Report
 		for peer := range (f.size.All().Without(0) &^ silent).Members() {
-			reports = append(reports, f.hosts[peer].node.store.Get(id).Report)
+			reports = append(reports, f.drivers[peer].node.store.Get(id).Report)
 		}
 		expected := getStoredState(id)
 		expected.CatchUp(f.size.Thresholds(), reports, isDiscarded)
-		if actual := f.hosts[0].node.store.Get(id); actual != expected {
+		if actual := f.drivers[0].node.store.Get(id); actual != expected {
 			t.Fatalf("coin %d is %+v, expected %+v from %+v", id, actual.Report, expected.Report, reports)
 		}
 		if expected.Record.Generation > 0 {
@@ -65,7 +65,7 @@ func requireRecoveryRules(t *testing.T, f *testFleet, getStoredState func(coin.I
 			}
 		}
 	}
-	if counts := f.hosts[0].node.store.GetCounts(); counts.Coins != expectedCounts.Coins || counts.WithoutNumber != expectedCounts.WithoutNumber {
+	if counts := f.drivers[0].node.store.GetCounts(); counts.Coins != expectedCounts.Coins || counts.WithoutNumber != expectedCounts.WithoutNumber {
 		t.Errorf("counts are %+v, expected %+v", counts, expectedCounts)
 	}
 }
@@ -130,7 +130,7 @@ func TestCatchUpFollowsRecoveryRulesWhenDigestsMismatch(t *testing.T) {
 	for name, isDiscarded := range map[string]bool{"trusted disk": false, "discarded disk": true} {
 		t.Run(name, func(t *testing.T) {
 			f := startCatchUp(t, catchUpTestCoins+store.BlockSize, getTargetState, drawIrregularState)
-			f.hosts[0].node.writer.members.GetLineage().Discarded = isDiscarded
+			f.drivers[0].node.writer.members.GetLineage().Discarded = isDiscarded
 			var requestCounts [wire.CompareFull + 1]int
 			f.isDropped = func(_, to coin.ServerIndex, data []byte) bool {
 				request := parseAs[*wire.Compare](data)
@@ -155,11 +155,11 @@ func TestCatchUpSurvivesLostMessagesAndANewEpoch(t *testing.T) {
 		return parseAs[*wire.CompareReply](data) != nil && random.IntN(2) == 0
 	}
 	f.runSteps(20)
-	if status := f.hosts[0].node.GetStatus(); status.Phase != PhaseCatchUp {
+	if status := f.drivers[0].node.GetStatus(); status.Phase != PhaseCatchUp {
 		t.Fatalf("the target is in phase %v, expected lost replies to keep it in catch-up", status.Phase)
 	}
 	f.isConcurrent = true
-	f.startNode(1, f.hosts[1].node.store)
+	f.startNode(1, f.drivers[1].node.store)
 	f.runUntilServing(10 * time.Minute)
 	requireRecoveryRules(t, f, limitCoins(catchUpTestCoins, computeStaleState), 0, false)
 }
@@ -182,14 +182,14 @@ func countSketchesAroundATransfer(t *testing.T, stampStep uint32) (sketchCount i
 			changedPeers = f.size.All().Without(0).Without(to)
 		}
 		for peer := range changedPeers.Members() {
-			coins := f.hosts[peer].node.store
+			coins := f.drivers[peer].node.store
 			coins.Put(id, transferred)
 			coins.PutStamp(coins.GetStamp() + stampStep)
 		}
 		return false
 	}
 	f.runUntilServing(time.Second)
-	if actual := f.hosts[0].node.store.Get(id); actual.Record != transferred.Record || actual.Fenced {
+	if actual := f.drivers[0].node.store.Get(id); actual.Record != transferred.Record || actual.Fenced {
 		t.Errorf("coin %d is %+v, expected %+v", id, actual.Report, transferred.Record)
 	}
 	return sketchCount
@@ -232,7 +232,7 @@ func catchUpAfterLateLists(t *testing.T, editList func([]wire.BlockRecord)) (lat
 	}
 	f.runSteps(20)
 	isLate = false
-	peer, epoch := f.hosts[1].node.writer, target.GetStatus().Epoch
+	peer, epoch := f.drivers[1].node.writer, target.GetStatus().Epoch
 	peer.RunStep(peer.beginCatchUp)
 	peer.RunStep(peer.beginServing)
 	for deadline := f.now + time.Second; target.GetStatus().Epoch == epoch && f.now < deadline; {
@@ -273,12 +273,12 @@ func TestFalseSourceCostsNoTimeout(t *testing.T) {
 			return false
 		}
 		reply.Blocks[0].Idle[0].Record.Generation++
-		f.hosts[0].queues[liar] = append(f.hosts[0].queues[liar], wire.EncodePeerMessage(reply))
+		f.drivers[0].queues[liar] = append(f.drivers[0].queues[liar], wire.EncodePeerMessage(reply))
 		falseCount++
 		return true
 	}
 	f.runUntilServing(time.Second)
-	requireCurrentRecords(t, f.hosts[0].node, catchUpTestCoins)
+	requireCurrentRecords(t, f.drivers[0].node, catchUpTestCoins)
 	if falseCount == 0 {
 		t.Error("no list was falsified")
 	}
@@ -337,7 +337,7 @@ func TestCatchUpDoesNotRunAtTheRateOfOverloadedPeers(t *testing.T) {
 		}
 		for peer, queue := range queues {
 			if count := min(len(queue), answersPerStep); count > 0 {
-				f.hosts[peer].node.HandlePeerMessages(0, queue[:count])
+				f.drivers[peer].node.HandlePeerMessages(0, queue[:count])
 				queues[peer], answerCount = queue[count:], answerCount+count
 			}
 		}

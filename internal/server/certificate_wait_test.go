@@ -29,8 +29,8 @@ func (f *repairFleet) confirmVote(id coin.ID) {
 		f.castVote(server, id)
 	}
 	f.runUntil(func() bool {
-		for _, host := range f.hosts {
-			if host.node.store.Get(id).HasVote {
+		for _, driver := range f.drivers {
+			if driver.node.store.Get(id).HasVote {
 				return false
 			}
 		}
@@ -58,7 +58,7 @@ func (f *repairFleet) requireRespend(servers quorum.Set, timeout time.Duration, 
 		f.tb.Errorf("%d servers answered within %v, expected %d", replyCount, timeout, servers.Len())
 	}
 	for server := range servers.Members() {
-		if counters := f.hosts[server].node.GetStatus().Counters; counters.Votes != 3 || counters.Queries != expectedQueries {
+		if counters := f.drivers[server].node.GetStatus().Counters; counters.Votes != 3 || counters.Queries != expectedQueries {
 			f.tb.Errorf("server %d cast %d votes with %d queries, expected 3 with %d", server, counters.Votes, counters.Queries, expectedQueries)
 		}
 	}

@@ -26,7 +26,7 @@ func (f *repairFleet) requireBatchConfirmation(silent quorum.Set, coinCount int,
 		}
 	}
 	for server := range running.Members() {
-		if counters := f.hosts[server].node.GetStatus().Counters; counters.Confirms != uint64(coinCount) || counters.Queries != 0 {
+		if counters := f.drivers[server].node.GetStatus().Counters; counters.Confirms != uint64(coinCount) || counters.Queries != 0 {
 			f.tb.Errorf("server %d confirmed %d votes with %d queries, expected %d with none", server, counters.Confirms, counters.Queries, coinCount)
 		}
 	}
@@ -48,7 +48,7 @@ func TestRecoveredServerIsNotACoordinator(t *testing.T) {
 	f := newRepairFleet(t, 3)
 	f.startMember(0)
 	f.runUntil(f.isServing)
-	if rank := f.hosts[0].node.writer.transfers.ComputeCoordinatorRank(); rank != coin.MaxServers-1 {
+	if rank := f.drivers[0].node.writer.transfers.ComputeCoordinatorRank(); rank != coin.MaxServers-1 {
 		t.Errorf("the recovered server has rank %d, expected %d", rank, coin.MaxServers-1)
 	}
 	f.requireBatchConfirmation(quorum.Set(0).With(0), 3, 2*transfer.ProposalInterval)
@@ -78,9 +78,9 @@ func TestLateBallotsAreConfirmedWithoutQueries(t *testing.T) {
 			}
 			f.runSteps(int(duration / TickInterval))
 		}
-		for _, host := range f.hosts {
-			if counters := host.node.GetStatus().Counters; counters.Confirms != 1 || counters.Queries != 0 {
-				t.Errorf("with %d late servers, server %d confirmed %d votes with %d queries, expected 1 with none", lateCount, host.self, counters.Confirms, counters.Queries)
+		for _, driver := range f.drivers {
+			if counters := driver.node.GetStatus().Counters; counters.Confirms != 1 || counters.Queries != 0 {
+				t.Errorf("with %d late servers, server %d confirmed %d votes with %d queries, expected 1 with none", lateCount, driver.self, counters.Confirms, counters.Queries)
 			}
 		}
 	}
@@ -96,7 +96,7 @@ func TestBallotWaitsForAQueryOnlyIfAQuorumOutpacesTheOtherPeers(t *testing.T) {
 			}
 		}
 		f.runServer(0, f.requests[0])
-		if counters := f.hosts[0].node.GetStatus().Counters; counters.Votes != 2 || counters.Queries != expected {
+		if counters := f.drivers[0].node.GetStatus().Counters; counters.Votes != 2 || counters.Queries != expected {
 			t.Errorf("with %d prompt servers, %d votes took %d queries, expected 2 and %d", runningCount, counters.Votes, counters.Queries, expected)
 		}
 	}
@@ -120,7 +120,7 @@ func TestLateVoteIsNotConfirmedOnACertificateOfAnEarlierEpoch(t *testing.T) {
 	f.runServer(lateServer, lateBallot)
 	f.now += TickInterval
 	f.runServer(lateServer, nil)
-	if counters := f.hosts[lateServer].node.GetStatus().Counters; counters.Votes != 1 || counters.Confirms != 0 {
+	if counters := f.drivers[lateServer].node.GetStatus().Counters; counters.Votes != 1 || counters.Confirms != 0 {
 		t.Errorf("the late server cast %d votes and confirmed %d, expected 1 and 0", counters.Votes, counters.Confirms)
 	}
 }
@@ -157,11 +157,11 @@ func TestLateEndorsementsConfirmAVote(t *testing.T) {
 	}
 	for expected := range uint64(2) {
 		f.runFor(3 * time.Second)
-		if count := f.hosts[9].node.GetStatus().Counters.Confirms; count != expected {
+		if count := f.drivers[9].node.GetStatus().Counters.Confirms; count != expected {
 			t.Fatalf("at %v a server has confirmed %d votes, expected %d", f.now, count, expected)
 		}
 		for from, messages := range endorsements {
-			f.hosts[0].queues[from] = append(f.hosts[0].queues[from], messages...)
+			f.drivers[0].queues[from] = append(f.drivers[0].queues[from], messages...)
 		}
 	}
 }
@@ -170,13 +170,13 @@ func TestServerWithASlowDiskIsNotACoordinator(t *testing.T) {
 	f := newRepairFleet(t, 1)
 	f.castVote(0, 0)
 	for deadline := f.now + 400*time.Millisecond; f.now < deadline; f.now += TickInterval {
-		f.hosts[0].node.Tick() // It does not flush.
+		f.drivers[0].node.Tick() // It does not flush.
 		for server := range f.size.All().Without(0).Members() {
 			f.runServer(server, nil)
 		}
 	}
 	for server, expected := range map[coin.ServerIndex]int{0: coin.MaxServers - 1, 1: 0} {
-		if rank := f.hosts[server].node.writer.transfers.ComputeCoordinatorRank(); rank != expected {
+		if rank := f.drivers[server].node.writer.transfers.ComputeCoordinatorRank(); rank != expected {
 			t.Errorf("server %d has rank %d, expected %d", server, rank, expected)
 		}
 	}

@@ -1,5 +1,5 @@
 // Package server is one authenticity server as a state machine. A Node has no
-// goroutines, sockets or clock of its own: its host calls HandlePackets,
+// goroutines, sockets or clock of its own: its driver calls HandlePackets,
 // HandlePeerMessages, Tick and Flush, and carries what it sends. All four are
 // safe for concurrent use; a host that calls them from one goroutine with a
 // seeded Config gets a deterministic Node.
@@ -22,16 +22,16 @@ import (
 // background work and timeouts but affects no result.
 const TickInterval = 10 * time.Millisecond
 
-// Host connects a Node to its clock, network and commit loop. No method may
+// Driver connects a Node to its clock, network and commit loop. No method may
 // block or call back into the Node. Messages may be lost.
-type Host interface {
+type Driver interface {
 	// Now returns the time since boot, including suspend.
 	Now() time.Duration
-	// SendPackets sends packets to wallets. The host owns each Data afterwards,
+	// SendPackets sends packets to wallets. The driver owns each Data afterwards,
 	// but must not retain the packets slice.
 	SendPackets(packets []wire.Packet)
 	// SendPeer sends message to peer over an authenticated, encrypted link. The
-	// host must not modify message. Unless urgent, it may wait some
+	// driver must not modify message. Unless urgent, it may wait some
 	// milliseconds for more messages to share a write. It keeps the order of each
 	// wire.GetPeerClass, and lets no message wait for those of another class.
 	SendPeer(peer coin.ServerIndex, message []byte, urgent bool)
@@ -52,7 +52,7 @@ type Config struct {
 	// ChannelKey opens the frames of wallets that have no key coin on this server.
 	ChannelKey hpke.PrivateKey
 	Store      *store.Store
-	Host       Host
+	Driver     Driver
 	// Random supplies every nonce, key and ID. If nil, it is crypto/rand.Reader, which
 	// unlike a seeded generator does not repeat in a resumed memory image.
 	Random io.Reader

@@ -29,9 +29,10 @@ func startWithRevertedCoin(t *testing.T, log *bytes.Buffer) *testFleet {
 
 func (f *testFleet) requireGeneration(expected coin.Generation) {
 	f.tb.Helper()
-	for _, host := range f.hosts {
-		if state := host.node.store.Get(0); state.Record.Generation != expected || state.Fenced {
-			f.tb.Errorf("server %d has %+v, expected generation %d without a fence", host.self, state.Report, expected)
+	for _, driver := range f.drivers {
+		if state := driver.node.store.Get(0); state.Record.Generation != expected || state.Fenced {
+			f.tb.Errorf("server %d has %+v, expected generation %d without a fence",
+				driver.self, state.Report, expected)
 		}
 	}
 }
@@ -40,10 +41,10 @@ func TestUnbackedNewerRecordKeepsTheFenceAndIsReportedOnce(t *testing.T) {
 	var log bytes.Buffer
 	f := startWithRevertedCoin(t, &log)
 	f.runFor(2 * time.Minute)
-	if count := f.hosts[1].node.GetStatus().Counters.RollbackConflicts; count != 1 {
+	if count := f.drivers[1].node.GetStatus().Counters.RollbackConflicts; count != 1 {
 		t.Errorf("a server that kept serving counts %d conflicts, expected 1", count)
 	}
-	status := f.hosts[0].node.GetStatus()
+	status := f.drivers[0].node.GetStatus()
 	if status.Coins.Fenced != 1 || status.Counters.RollbackConflicts != 1 || strings.Count(log.String(), "rollback bound exceeded") != 1 {
 		t.Errorf("the target has %d fenced coins and counts %d conflicts, expected 1 and 1, logged once:\n%s", status.Coins.Fenced, status.Counters.RollbackConflicts, &log)
 	}
@@ -53,15 +54,15 @@ func TestRecoveringMoreServersBringsTheNewerRecordBack(t *testing.T) {
 	f := startWithRevertedCoin(t, new(bytes.Buffer))
 	// With the target and the 6 holders, these make a quorum. No witness exists, so each recovers.
 	for server := coin.ServerIndex(1); server <= 6; server++ {
-		f.startNode(server, f.hosts[server].node.store)
+		f.startNode(server, f.drivers[server].node.store)
 		f.runFor(time.Second)
 	}
 	f.runFor(10 * time.Second)
-	if state := f.hosts[1].node.store.Get(0); !state.Fenced || state.Record.Generation != 1 {
+	if state := f.drivers[1].node.store.Get(0); !state.Fenced || state.Record.Generation != 1 {
 		t.Fatalf("server 1 has %+v before the order, expected a fenced generation 1", state)
 	}
-	for _, host := range f.hosts {
-		if _, err := host.node.OrderAdoption(); err != nil {
+	for _, driver := range f.drivers {
+		if _, err := driver.node.OrderAdoption(); err != nil {
 			t.Fatal(err)
 		}
 	}

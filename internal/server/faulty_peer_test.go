@@ -19,7 +19,7 @@ const corruptPeer coin.ServerIndex = coin.MaxServers - 1
 // rebootInTurn restarts each of servers on its own disk without a witness, and waits until it serves.
 func (f *walletFleet) rebootInTurn(servers quorum.Set) {
 	for server := range servers.Members() {
-		node := f.startProcess(Config{Self: server, Store: f.hosts[server].node.store, ChannelKey: f.channelKey})
+		node := f.startProcess(Config{Self: server, Store: f.drivers[server].node.store, ChannelKey: f.channelKey})
 		f.waitUntil("the rebooted server serves", time.Minute, node.writer.members.IsServing)
 	}
 }
@@ -27,9 +27,9 @@ func (f *walletFleet) rebootInTurn(servers quorum.Set) {
 // requireSpendable requires that coin 0 passes on every server but corruptPeer, and that its owner can rotate it.
 func (f *walletFleet) requireSpendable() {
 	f.tb.Helper()
-	for _, host := range f.hosts[:corruptPeer] {
-		if state := host.node.store.Get(0); state.Record != f.records[0] || state.Classify(1) != replica.ResultPass || state.Round != 0 {
-			f.tb.Fatalf("server %d has %+v, expected the owner's record to pass in round 0", host.self, state.Report)
+	for _, driver := range f.drivers[:corruptPeer] {
+		if state := driver.node.store.Get(0); state.Record != f.records[0] || state.Classify(1) != replica.ResultPass || state.Round != 0 {
+			f.tb.Fatalf("server %d has %+v, expected the owner's record to pass in round 0", driver.self, state.Report)
 		}
 	}
 	var results []client.TransferResult
@@ -38,7 +38,7 @@ func (f *walletFleet) requireSpendable() {
 }
 
 func (f *testFleet) hasConflict() bool {
-	return slices.ContainsFunc(f.hosts, func(host *testHost) bool { return host.node.GetStatus().HasConflict })
+	return slices.ContainsFunc(f.drivers, func(driver *testDriver) bool { return driver.node.GetStatus().HasConflict })
 }
 
 func TestCorruptRecordRaisesAnAlertAndDoesNotSpreadThroughReboots(t *testing.T) {
@@ -50,9 +50,9 @@ func TestCorruptRecordRaisesAnAlertAndDoesNotSpreadThroughReboots(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newWalletFleet(t, 2, time.Millisecond)
-			state := f.hosts[corruptPeer].node.store.Get(0)
+			state := f.drivers[corruptPeer].node.store.Get(0)
 			corrupt(&state.Record)
-			f.hosts[corruptPeer].node.store.Put(0, state)
+			f.drivers[corruptPeer].node.store.Put(0, state)
 			f.rebootInTurn(f.size.All().Select(f.size.Quorum(), 0))
 			f.waitUntil("a server reports the conflict", time.Minute, f.hasConflict)
 			f.requireSpendable()
@@ -62,7 +62,7 @@ func TestCorruptRecordRaisesAnAlertAndDoesNotSpreadThroughReboots(t *testing.T) 
 
 func TestConflictEndsWhenTheCorruptDiskIsReplaced(t *testing.T) {
 	f := newWalletFleet(t, 2, time.Millisecond)
-	f.hosts[corruptPeer].node.store.Put(0, computeIdleState(0, 2))
+	f.drivers[corruptPeer].node.store.Put(0, computeIdleState(0, 2))
 	f.waitUntil("a server reports the conflict", time.Minute, f.hasConflict)
 	f.startProcess(Config{Self: corruptPeer, Store: f.openEmptyStore(corruptPeer), ChannelKey: f.channelKey})
 	f.waitUntil("no server reports a conflict", 5*time.Second, func() bool { return !f.hasConflict() })
@@ -72,11 +72,11 @@ func TestOnePeerNeitherRaisesARoundNorEndsItAtOnce(t *testing.T) {
 	f := newWalletFleet(t, 2, time.Millisecond)
 	for flags := range 4 {
 		request := wire.EncodePeerMessage(&wire.Close{
-			Exchange: f.hosts[corruptPeer].node.writer.members.NewExchange(), HasLeft: flags&1 != 0, IsChecked: flags&2 != 0,
+			Exchange: f.drivers[corruptPeer].node.writer.members.NewExchange(), HasLeft: flags&1 != 0, IsChecked: flags&2 != 0,
 			Rounds: []quorum.Proposal{{Record: f.records[0], Round: math.MaxUint32}},
 		})
-		for _, host := range f.hosts[:corruptPeer] {
-			host.node.HandlePeerMessages(corruptPeer, [][]byte{request, request})
+		for _, driver := range f.drivers[:corruptPeer] {
+			driver.node.HandlePeerMessages(corruptPeer, [][]byte{request, request})
 		}
 	}
 	f.requireSpendable()
@@ -84,15 +84,15 @@ func TestOnePeerNeitherRaisesARoundNorEndsItAtOnce(t *testing.T) {
 
 func TestOnePeerCannotFillTheStoreWithRounds(t *testing.T) {
 	f := newWalletFleet(t, 2, time.Millisecond)
-	request := &wire.Close{Exchange: f.hosts[corruptPeer].node.writer.members.NewExchange(), IsChecked: true}
+	request := &wire.Close{Exchange: f.drivers[corruptPeer].node.writer.members.NewExchange(), IsChecked: true}
 	for block := range coin.ID(wire.MaxRequestCoins) {
 		request.Rounds = append(request.Rounds, quorum.Proposal{Coin: (block + 1) * wire.BlockSize})
 	}
 	for range 2 {
 		f.runFor(time.Second / 2)
-		f.hosts[0].node.HandlePeerMessages(corruptPeer, [][]byte{wire.EncodePeerMessage(request)})
+		f.drivers[0].node.HandlePeerMessages(corruptPeer, [][]byte{wire.EncodePeerMessage(request)})
 	}
-	if count := f.hosts[0].node.GetStatus().Counters.RoundAdvances; count != transfer.MaxCreatedBlocks {
+	if count := f.drivers[0].node.GetStatus().Counters.RoundAdvances; count != transfer.MaxCreatedBlocks {
 		t.Errorf("the server closed a round in %d empty blocks, expected %d", count, transfer.MaxCreatedBlocks)
 	}
 }

@@ -78,19 +78,19 @@ func TestRepairSucceedsDespiteARelayThatForwardsNoFix(t *testing.T) {
 func TestRepairEndsDespiteATargetThatKeepsNoNumber(t *testing.T) {
 	t.Parallel()
 	f := newWalletFleet(t, 2, time.Millisecond)
-	w, coins := f.openFracturedWallet(1, 1<<repairTarget), f.hosts[repairTarget].node.store
+	w, coins := f.openFracturedWallet(1, 1<<repairTarget), f.drivers[repairTarget].node.store
 	fractured := coins.Get(0)
 	w.carryPacket = func(_ coin.ServerIndex, _ int, deliver func()) {
 		coins.Put(0, fractured)
 		deliver()
 	}
-	var report *client.RepairReport
-	w.Repair(nil, 0, nil, func(result client.RepairReport, err error) {
+	var repairResult *client.RepairResult
+	w.Repair(nil, 0, nil, func(result client.RepairResult, err error) {
 		f.requireNoError(err)
-		report = &result
+		repairResult = &result
 	})
-	if f.waitUntil("Repair has ended", 30*time.Second, func() bool { return report != nil }); len(report.Unhealthy) != 1 || w.requestCounts[wire.OpFix] < 2 {
-		t.Errorf("%d unhealthy coins after %d fixes, expected 1 after several", len(report.Unhealthy), w.requestCounts[wire.OpFix])
+	if f.waitUntil("Repair has ended", 30*time.Second, func() bool { return repairResult != nil }); len(repairResult.Unhealthy) != 1 || w.requestCounts[wire.OpFix] < 2 {
+		t.Errorf("%d unhealthy coins after %d fixes, expected 1 after several", len(repairResult.Unhealthy), w.requestCounts[wire.OpFix])
 	}
 }
 
@@ -118,7 +118,7 @@ func TestTargetRefusesAPulledFrameThatIsNoFix(t *testing.T) {
 			}
 			return false
 		}
-		f.hosts[repairTarget].node.HandlePeerMessages(relay, [][]byte{wire.AppendRelayed(nil, wire.RelayedFrame{Kind: wire.RelayedPulledFix, Frame: frame})})
+		f.drivers[repairTarget].node.HandlePeerMessages(relay, [][]byte{wire.AppendRelayed(nil, wire.RelayedFrame{Kind: wire.RelayedPulledFix, Frame: frame})})
 		if f.runSteps(10); refusalCount != 1 {
 			t.Errorf("%s: the target sent %d refusals, expected 1", name, refusalCount)
 		}

@@ -33,7 +33,7 @@ func (f *repairFleet) sealPulledFix(ids []coin.ID, ticketReplies []*wire.Reply) 
 func BenchmarkPulledFix(b *testing.B) {
 	const coinCount, fixesPerRelay, relayCount = 1 << 18, 200, coin.MaxServers - 1
 	f, ids := newRepairFleet(b, coinCount), rand.New(rand.NewPCG(1, 1)).Perm(coinCount-1)
-	target := f.hosts[repairTarget]
+	target := f.drivers[repairTarget]
 	var batches [coin.MaxServers][]byte
 	var fixedIDs []coin.ID
 	for relay := 1; relay <= relayCount; relay++ {

@@ -61,7 +61,7 @@ func checkBatchResults(t *testing.T, offsetStep int) {
 	}
 	f.awaitReplies()
 
-	target := f.hosts[repairTarget].node
+	target := f.drivers[repairTarget].node
 	for wallet, reply := range replies {
 		c := cases[wallet%len(cases)]
 		if !slices.Equal(reply.Results, c.expected) {
@@ -83,8 +83,8 @@ func checkBatchResults(t *testing.T, offsetStep int) {
 func BenchmarkRepair(b *testing.B) {
 	const coinCount, walletCount = 1 << 18, 1000
 	f, ids := newRepairFleet(b, coinCount), rand.New(rand.NewPCG(1, 1)).Perm(coinCount-1)
-	for _, host := range f.hosts {
-		host.busyNanoseconds.Store(0)
+	for _, driver := range f.drivers {
+		driver.busyNanoseconds.Store(0)
 	}
 	repairCount := 0
 	for b.Loop() {
@@ -102,16 +102,16 @@ func BenchmarkRepair(b *testing.B) {
 		f.awaitReplies()
 		repairCount += walletCount
 	}
-	if passCount := f.hosts[repairTarget].node.GetStatus().Counters.FixResults[replica.ResultPass]; passCount != uint64(2*repairCount) {
+	if passCount := f.drivers[repairTarget].node.GetStatus().Counters.FixResults[replica.ResultPass]; passCount != uint64(2*repairCount) {
 		b.Fatalf("%d coins were fixed, expected %d", passCount, 2*repairCount)
 	}
-	b.ReportMetric(float64(f.hosts[repairTarget].getBusyTime())/float64(repairCount), "target-ns/repair")
-	b.ReportMetric(float64(f.hosts[1].getBusyTime())/float64(repairCount), "peer-ns/repair")
+	b.ReportMetric(float64(f.drivers[repairTarget].getBusyTime())/float64(repairCount), "target-ns/repair")
+	b.ReportMetric(float64(f.drivers[1].getBusyTime())/float64(repairCount), "peer-ns/repair")
 }
 
 func TestFixReplacesAWrongNumber(t *testing.T) {
 	f, ids := newRepairFleet(t, 2), []coin.ID{1}
-	coins := f.hosts[repairTarget].node.store
+	coins := f.drivers[repairTarget].node.store
 	state := coins.Get(ids[0])
 	state.HasNumber, state.Number = true, coin.AuthenticityNumber{1}
 	coins.Put(ids[0], state)

@@ -22,10 +22,10 @@ import (
 // testFleet connects Nodes in memory on a manual clock. runSteps runs them all
 // with a message delay of one tick, and runServer runs one without a delay.
 type testFleet struct {
-	tb    testing.TB
-	size  quorum.Size
-	now   time.Duration
-	hosts []*testHost
+	tb      testing.TB
+	size    quorum.Size
+	now     time.Duration
+	drivers []*testDriver
 	// isConcurrent makes runSteps deliver each link's messages on a goroutine of its own.
 	isConcurrent bool
 	// isDropped, if not nil, selects the peer messages that are lost.
@@ -50,8 +50,8 @@ func listIdentityKeys(server coin.ServerIndex) []ed25519.PublicKey {
 // messageQueues holds one Node's undelivered peer messages, indexed by sender.
 type messageQueues [coin.MaxServers][][]byte
 
-// testHost is the Host of one Node, and counts its peer traffic and the time spent in its calls.
-type testHost struct {
+// testDriver is the Driver of one Node, and counts its peer traffic and the time spent in its calls.
+type testDriver struct {
 	fleet *testFleet
 	self  coin.ServerIndex
 	// node and its Config.Random are nil until startProcess.
@@ -65,18 +65,18 @@ type testHost struct {
 	busyNanoseconds                        atomic.Int64
 }
 
-func (h *testHost) Now() time.Duration { return h.fleet.now }
+func (h *testDriver) Now() time.Duration { return h.fleet.now }
 
-func (*testHost) RequestFlush() {}
+func (*testDriver) RequestFlush() {}
 
-func (h *testHost) SendPackets(packets []wire.Packet) {
+func (h *testDriver) SendPackets(packets []wire.Packet) {
 	h.fleet.mutex.Lock()
 	defer h.fleet.mutex.Unlock()
 	h.packets = append(h.packets, packets...)
 }
 
-func (h *testHost) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
-	f, receiver := h.fleet, h.fleet.hosts[peer]
+func (h *testDriver) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
+	f, receiver := h.fleet, h.fleet.drivers[peer]
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isDropped != nil && f.isDropped(h.self, peer, message) {
@@ -89,17 +89,17 @@ func (h *testHost) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
 	receiver.messageCount++
 }
 
-func (h *testHost) measureCall(call func()) {
+func (h *testDriver) measureCall(call func()) {
 	start := time.Now()
 	call()
 	h.busyNanoseconds.Add(int64(time.Since(start)))
 }
 
 // getBusyTime returns the real time spent in measureCall.
-func (h *testHost) getBusyTime() time.Duration { return time.Duration(h.busyNanoseconds.Load()) }
+func (h *testDriver) getBusyTime() time.Duration { return time.Duration(h.busyNanoseconds.Load()) }
 
 // takeQueues removes and returns the undelivered messages. No Node may run concurrently.
-func (h *testHost) takeQueues() (queues messageQueues) {
+func (h *testDriver) takeQueues() (queues messageQueues) {
 	queues, h.queues = h.queues, queues
 	return queues
 }
@@ -108,7 +108,7 @@ func (h *testHost) takeQueues() (queues messageQueues) {
 func newTestFleet(tb testing.TB, size quorum.Size) *testFleet {
 	f := &testFleet{tb: tb, size: size}
 	for server := range size.All().Members() {
-		f.hosts = append(f.hosts, &testHost{fleet: f, self: server})
+		f.drivers = append(f.drivers, &testDriver{fleet: f, self: server})
 	}
 	return f
 }
@@ -128,15 +128,15 @@ func (f *testFleet) openEmptyStore(server coin.ServerIndex) *store.Store {
 	return coins
 }
 
-// startProcess starts a Node with the fleet's Size and Host, which replaces any earlier one of config.Self.
+// startProcess starts a Node with the fleet's Size and Driver, which replaces any earlier one of config.Self.
 func (f *testFleet) startProcess(config Config) *Node {
-	config.Size, config.Host = f.size, f.hosts[config.Self]
+	config.Size, config.Driver = f.size, f.drivers[config.Self]
 	config.IdentityKey, config.ListIdentityKeys = identityKeys[config.Self], listIdentityKeys
 	random := &lockedReader{reader: rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, config.Self, f.now)))}
-	config.Random, f.hosts[config.Self].random = random, random
+	config.Random, f.drivers[config.Self].random = random, random
 	node, err := NewNode(config)
 	f.requireNoError(err)
-	f.hosts[config.Self].node = node
+	f.drivers[config.Self].node = node
 	return node
 }
 
@@ -146,15 +146,17 @@ func (f *testFleet) runSteps(stepCount int) {
 	for range stepCount {
 		f.now += TickInterval
 		var queues [coin.MaxServers]messageQueues
-		for _, host := range f.hosts {
-			if queues[host.self] = host.takeQueues(); len(host.packets) > 0 {
-				f.tb.Fatalf("server %d sent %d packets to wallets, expected 0", host.self, len(host.packets))
+		for _, driver := range f.drivers {
+			if queues[driver.self] = driver.takeQueues(); len(driver.packets) > 0 {
+				f.tb.Fatalf("server %d sent %d packets to wallets, expected 0", driver.self, len(driver.packets))
 			}
 		}
 		var deliveries sync.WaitGroup
-		for _, host := range f.hosts {
-			for from, messages := range queues[host.self] {
-				deliver := func() { host.measureCall(func() { host.node.HandlePeerMessages(coin.ServerIndex(from), messages) }) }
+		for _, driver := range f.drivers {
+			for from, messages := range queues[driver.self] {
+				deliver := func() {
+					driver.measureCall(func() { driver.node.HandlePeerMessages(coin.ServerIndex(from), messages) })
+				}
 				if len(messages) > 0 && f.isConcurrent {
 					deliveries.Go(deliver)
 				} else if len(messages) > 0 {
@@ -162,10 +164,10 @@ func (f *testFleet) runSteps(stepCount int) {
 				}
 			}
 		}
-		for _, host := range f.hosts {
-			if host.node != nil {
-				host.measureCall(host.node.Tick)
-				if err := host.node.Flush(); err != nil {
+		for _, driver := range f.drivers {
+			if driver.node != nil {
+				driver.measureCall(driver.node.Tick)
+				if err := driver.node.Flush(); err != nil {
 					f.tb.Error(err)
 				}
 			}
@@ -177,23 +179,23 @@ func (f *testFleet) runSteps(stepCount int) {
 // runServer delivers requests and all queued messages to server, ticks and flushes it, and returns
 // its packets for wallets. It measures all but the store's flush, and does not advance the clock.
 func (f *testFleet) runServer(server coin.ServerIndex, requests []wire.Packet) (replies []wire.Packet) {
-	host := f.hosts[server]
-	queues := host.takeQueues()
-	host.measureCall(func() {
+	driver := f.drivers[server]
+	queues := driver.takeQueues()
+	driver.measureCall(func() {
 		for packets := range slices.Chunk(requests, 16) {
-			host.node.HandlePackets(packets)
+			driver.node.HandlePackets(packets)
 		}
 		for from, messages := range queues {
 			if len(messages) > 0 {
-				host.node.HandlePeerMessages(coin.ServerIndex(from), messages)
+				driver.node.HandlePeerMessages(coin.ServerIndex(from), messages)
 			}
 		}
-		host.node.Tick()
+		driver.node.Tick()
 	})
-	_, err := host.node.store.Flush()
+	_, err := driver.node.store.Flush()
 	f.requireNoError(err)
-	host.measureCall(func() { f.requireNoError(host.node.Flush()) })
-	replies, host.packets = host.packets, nil
+	driver.measureCall(func() { f.requireNoError(driver.node.Flush()) })
+	replies, driver.packets = driver.packets, nil
 	return replies
 }
 

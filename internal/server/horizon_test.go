@@ -24,8 +24,8 @@ func findAuditStamp(entries []client.Entry) (stamp replica.Stamp) {
 
 // advanceStamp moves the fleet's logical clock to stamp.
 func (f *walletFleet) advanceStamp(stamp replica.Stamp) {
-	for _, host := range f.hosts {
-		host.node.writer.members.GetShared().Clock.Advance(time.Duration(stamp)*replica.StampUnit, f.now)
+	for _, driver := range f.drivers {
+		driver.node.writer.members.GetShared().Clock.Advance(time.Duration(stamp)*replica.StampUnit, f.now)
 	}
 }
 
@@ -112,17 +112,17 @@ func TestRepairDoesNotReportACoinWithAnotherTagAsHealthy(t *testing.T) {
 	t.Parallel()
 	for serverCount, expected := range map[int]client.Health{coin.MaxServers: client.HealthUnknownCoin, 1: client.HealthFractured} {
 		f := newWalletFleet(t, 2, time.Millisecond)
-		for _, host := range f.hosts[:serverCount] {
-			host.node.store.Put(1, replica.State{Report: quorum.Report{Record: quorum.Record{Generation: 1, Tag: coin.Tag{1}}, HasNumber: true}})
+		for _, driver := range f.drivers[:serverCount] {
+			driver.node.store.Put(1, replica.State{Report: quorum.Report{Record: quorum.Record{Generation: 1, Tag: coin.Tag{1}}, HasNumber: true}})
 		}
-		var report *client.RepairReport
-		f.openWallet(f.listSavedEntries(0, 1)).Repair(nil, 0, nil, func(result client.RepairReport, err error) {
+		var repairResult *client.RepairResult
+		f.openWallet(f.listSavedEntries(0, 1)).Repair(nil, 0, nil, func(result client.RepairResult, err error) {
 			f.requireNoError(err)
-			report = &result
+			repairResult = &result
 		})
-		f.waitUntil("Repair reports", time.Minute, func() bool { return report != nil })
-		if len(report.Unhealthy) != 1 || report.Unhealthy[0].Coin != 1 || report.Unhealthy[0].Health != expected || report.FixedCount != 0 {
-			t.Errorf("another tag on %d servers: report = %+v, expected only coin 1 as %v", serverCount, report, expected)
+		f.waitUntil("Repair reports", time.Minute, func() bool { return repairResult != nil })
+		if len(repairResult.Unhealthy) != 1 || repairResult.Unhealthy[0].Coin != 1 || repairResult.Unhealthy[0].Health != expected || repairResult.FixedCount != 0 {
+			t.Errorf("another tag on %d servers: report = %+v, expected only coin 1 as %v", serverCount, repairResult, expected)
 		}
 	}
 }

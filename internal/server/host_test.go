@@ -17,7 +17,7 @@ import (
 )
 
 func (f *walletFleet) countFixes() (passCount int) {
-	return int(f.hosts[repairTarget].node.GetStatus().Counters.FixResults[replica.ResultPass])
+	return int(f.drivers[repairTarget].node.GetStatus().Counters.FixResults[replica.ResultPass])
 }
 
 // requestShare returns the key share that issuer gives the owner of coin id for repairTarget.
@@ -206,8 +206,16 @@ func TestRecoveryDuringListingRestartsTheSweep(t *testing.T) {
 	hasWipedAgain := false
 	h.onPage = func() {
 		f.awaitHeal(time.Second)
+		// The host repeats a coin whose result is missing, with or without a new listing. An open sweep counts as 1.
+		f.waitUntil("the host has every result", time.Second, func() bool { return h.group.CountSuspect() == 1 })
 		f.wipeTarget()
 		f.runFor(time.Second)
+		recoveryCount := h.group.GetView().RecoveryCounts[repairTarget]
+		missingCount := f.countMissingNumbers(f.size.All())
+		if recoveryCount != 2 || missingCount != len(f.records) {
+			t.Errorf("before the last page returns, recoveryCount = %d and missingCount = %d, expected 2 and %d",
+				recoveryCount, missingCount, len(f.records))
+		}
 		hasWipedAgain = true
 	}
 	f.wipeTarget()

@@ -39,28 +39,28 @@ func computeEarlierState(size quorum.Size, server coin.ServerIndex, id coin.ID) 
 func BenchmarkMigration(b *testing.B) {
 	for b.Loop() {
 		f := newTestFleet(b, quorum.Size(*migratingServerCount))
-		for _, host := range f.hosts {
+		for _, driver := range f.drivers {
 			coins := storetest.OpenBuilt(b, vfs.OS, b.TempDir(), *migratedCoinCount, func(id coin.ID) replica.State {
-				return computeEarlierState(f.size, host.self, id)
+				return computeEarlierState(f.size, driver.self, id)
 			})
 			coins.PutNeedsMigration(true)
-			f.startProcess(Config{Self: host.self, Store: coins})
+			f.startProcess(Config{Self: driver.self, Store: coins})
 		}
-		for slices.ContainsFunc(f.hosts, func(host *testHost) bool { return !isServing(host.node) }) {
+		for slices.ContainsFunc(f.drivers, func(driver *testDriver) bool { return !isServing(driver.node) }) {
 			f.runSteps(1)
 			if f.now > time.Minute {
-				b.Fatalf("server 0 has status %+v after a minute, expected all to serve", f.hosts[0].node.GetStatus())
+				b.Fatalf("server 0 has status %+v after a minute, expected all to serve", f.drivers[0].node.GetStatus())
 			}
 		}
 		var busyTime time.Duration
 		var receivedBytes int
-		for _, host := range f.hosts {
-			busyTime, receivedBytes = max(busyTime, host.getBusyTime()), max(receivedBytes, host.receivedBytes)
-			counts, state := host.node.store.GetCounts(), host.node.store.Get(0)
-			if counts.GenerationSum != f.hosts[0].node.store.GetCounts().GenerationSum || counts.Votes != 0 ||
+		for _, driver := range f.drivers {
+			busyTime, receivedBytes = max(busyTime, driver.getBusyTime()), max(receivedBytes, driver.receivedBytes)
+			counts, state := driver.node.store.GetCounts(), driver.node.store.Get(0)
+			if counts.GenerationSum != f.drivers[0].node.store.GetCounts().GenerationSum || counts.Votes != 0 ||
 				state.Record.Generation != computeCurrentState(0).Record.Generation+1 {
 				b.Fatalf("server %d has %+v and coin 0 at %+v, expected the settled table",
-					host.self, counts, state.Record)
+					driver.self, counts, state.Record)
 			}
 		}
 		b.ReportMetric(busyTime.Seconds(), "busy-s")

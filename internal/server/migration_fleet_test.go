@@ -33,7 +33,7 @@ const storedStamp = 1000
 func connectMigrationFleet(tb testing.TB) *migrationFleet {
 	f := &migrationFleet{testFleet: newTestFleet(tb, coin.MaxServers)}
 	f.isDropped = func(from, to coin.ServerIndex, message []byte) bool {
-		return f.hosts[to].node == nil || f.isLost != nil && f.isLost(from, to, message)
+		return f.drivers[to].node == nil || f.isLost != nil && f.isLost(from, to, message)
 	}
 	return f
 }
@@ -104,21 +104,21 @@ func (f *migrationFleet) startServers(servers quorum.Set) {
 
 func (f *migrationFleet) stopServers(servers quorum.Set) {
 	for server := range servers.Members() {
-		host := f.hosts[server]
-		f.requireNoError(errors.Join(host.node.Flush(), host.node.store.Close()))
-		host.node, host.queues = nil, messageQueues{}
+		driver := f.drivers[server]
+		f.requireNoError(errors.Join(driver.node.Flush(), driver.node.store.Close()))
+		driver.node, driver.queues = nil, messageQueues{}
 	}
 }
 
 // crashServers lets each of servers handle its input and a tick, and then cuts its power before the sync.
 func (f *migrationFleet) crashServers(servers quorum.Set) {
 	for server := range servers.Members() {
-		host := f.hosts[server]
-		for from, messages := range host.takeQueues() {
-			host.node.HandlePeerMessages(coin.ServerIndex(from), messages)
+		driver := f.drivers[server]
+		for from, messages := range driver.takeQueues() {
+			driver.node.HandlePeerMessages(coin.ServerIndex(from), messages)
 		}
-		host.node.Tick()
-		host.node, host.queues = nil, messageQueues{}
+		driver.node.Tick()
+		driver.node, driver.queues = nil, messageQueues{}
 		f.restoreDisk(server, f.disks[server].Clone(false))
 	}
 }
@@ -131,9 +131,9 @@ func (f *migrationFleet) restoreDisk(server coin.ServerIndex, snapshot *memfs.FS
 
 // findServers returns the running servers that satisfy predicate.
 func (f *migrationFleet) findServers(predicate func(*Node) bool) (servers quorum.Set) {
-	for _, host := range f.hosts {
-		if host.node != nil && predicate(host.node) {
-			servers = servers.With(host.self)
+	for _, driver := range f.drivers {
+		if driver.node != nil && predicate(driver.node) {
+			servers = servers.With(driver.self)
 		}
 	}
 	return servers
@@ -173,13 +173,13 @@ func (f *migrationFleet) requireLogged(server coin.ServerIndex, texts ...string)
 // requireRecord fails unless coin id is idle at record on all servers, and has record's AN on those in withNumber.
 func (f *migrationFleet) requireRecord(id coin.ID, record quorum.Record, withNumber quorum.Set) {
 	f.tb.Helper()
-	for _, host := range f.hosts {
-		state := host.node.store.Get(id)
+	for _, driver := range f.drivers {
+		state := driver.node.store.Get(id)
 		isNumberCorrect := state.HasNumber && state.Number == deriveTestNumber(record) ||
-			!state.HasNumber && !withNumber.Has(host.self)
+			!state.HasNumber && !withNumber.Has(driver.self)
 		if state.Record != record || !state.IsIdle() || !isNumberCorrect {
 			f.tb.Fatalf("coin %d on server %d is %+v, expected it idle at %+v, and an AN on servers %b",
-				id, host.self, state, record, withNumber)
+				id, driver.self, state, record, withNumber)
 		}
 	}
 }

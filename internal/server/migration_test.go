@@ -30,7 +30,7 @@ func (f *migrationFleet) requireWait(wait votes.Wait, servers quorum.Set, logged
 	f.tb.Helper()
 	f.runSteps(int(7 * time.Second / TickInterval))
 	expected := votes.Status{Wait: wait, Servers: servers}
-	if status := f.hosts[0].node.GetStatus().Migration; status != expected || f.findServers(isServing) != 0 {
+	if status := f.drivers[0].node.GetStatus().Migration; status != expected || f.findServers(isServing) != 0 {
 		f.tb.Fatalf("status %+v while servers %b serve, expected %+v and none",
 			status, f.findServers(isServing), expected)
 	}
@@ -45,7 +45,7 @@ func (f *migrationFleet) replaceDisks(servers quorum.Set) {
 
 // getHorizon returns the lowest horizon that server has announced since its first incarnation.
 func (f *migrationFleet) getHorizon(server coin.ServerIndex) replica.Stamp {
-	lineage := f.hosts[server].node.writer.members.GetLineage()
+	lineage := f.drivers[server].node.writer.members.GetLineage()
 	return replica.FindHorizon(lineage.Set, server, 1, lineage.Number)
 }
 
@@ -63,14 +63,14 @@ func TestMigrationKeepsARecordWhoseHoldersStartLast(t *testing.T) {
 	f.startServers(selectRange(0, 14))
 	f.runSteps(int(3 * time.Second / TickInterval))
 	for server := range selectRange(0, 14).Members() {
-		if node := f.hosts[server].node; isServing(node) || node.store.Get(0) != states[server] {
+		if node := f.drivers[server].node; isServing(node) || node.store.Get(0) != states[server] {
 			t.Fatalf("server %d is in phase %v with %+v, expected it to wait with its vote", server,
 				node.GetStatus().Phase, node.store.Get(0))
 		}
 	}
 	f.startServers(selectRange(14, 24))
 	f.requireWait(votes.WaitAbsent, selectRange(24, 25), "servers=[24]")
-	if state := f.hosts[0].node.store.Get(0); state != states[0] {
+	if state := f.drivers[0].node.store.Get(0); state != states[0] {
 		t.Fatalf("server 0 has %+v without the report of server 24, expected its vote", state)
 	}
 	f.startServers(selectRange(24, 25))
@@ -203,7 +203,7 @@ func TestServersThatClaimToHaveFinishedDiscardNoVote(t *testing.T) {
 	f.startServers(f.size.All())
 	f.runSteps(int(7 * time.Second / TickInterval))
 	expected := votes.Status{Wait: votes.WaitFinishedEarly, Servers: claimants}
-	if status := f.hosts[0].node.GetStatus(); status.Migration != expected || status.Coins.Votes != 1 {
+	if status := f.drivers[0].node.GetStatus(); status.Migration != expected || status.Coins.Votes != 1 {
 		t.Fatalf("status %+v with %d votes, expected %+v and 1", status.Migration, status.Coins.Votes, expected)
 	}
 	f.requireLogged(0, votes.WaitFinishedEarly.Describe(), "[19 20 21 22 23 24]")
@@ -228,9 +228,9 @@ func TestMigratingServerAnswersNoQuery(t *testing.T) {
 		return false
 	}
 	countReplies := func() int {
-		exchange := wire.Exchange{ID: 1, Epoch: f.hosts[0].node.GetStatus().Epoch}
+		exchange := wire.Exchange{ID: 1, Epoch: f.drivers[0].node.GetStatus().Epoch}
 		query := wire.EncodePeerMessage(&wire.Query{Exchange: exchange, Coins: []coin.ID{0}})
-		f.hosts[0].node.HandlePeerMessages(1, [][]byte{query})
+		f.drivers[0].node.HandlePeerMessages(1, [][]byte{query})
 		f.runSteps(2)
 		return replyCount
 	}
@@ -261,12 +261,12 @@ func TestMigrationSurvivesACrashAtEveryStep(t *testing.T) {
 				f := base.clone(t)
 				f.startServers(f.size.All())
 				f.runUntil("server 0 has an incarnation", func() bool {
-					return f.hosts[0].node.GetStatus().Phase == PhaseCatchUp
+					return f.drivers[0].node.GetStatus().Phase == PhaseCatchUp
 				})
 				f.runSteps(stepCount)
 				isFinished = f.findServers(isMigrating) == 0
 				if !isFinished {
-					hasCrashedIn[f.hosts[0].node.store.Get(0).Record.Generation-1] = true
+					hasCrashedIn[f.drivers[0].node.store.Get(0).Record.Generation-1] = true
 				}
 				f.crashServers(crashed)
 				f.startServers(crashed)
@@ -320,13 +320,13 @@ func TestEarlierSnapshotLosesItsVotesAndRecovers(t *testing.T) {
 	f.startServers(f.size.All())
 	f.requireServing(f.size.All())
 	for server := range selectRange(0, 12).Members() {
-		f.hosts[server].node.store.Put(1, buildVoter(spentRecord, payeeRecord, 0))
+		f.drivers[server].node.store.Put(1, buildVoter(spentRecord, payeeRecord, 0))
 	}
 	// A recovery quorum suffices.
 	f.stopServers(selectRange(19, 25))
 	f.restoreDisk(restored, snapshot)
 	f.isLost = func(from, _ coin.ServerIndex, _ []byte) bool {
-		node := f.hosts[from].node
+		node := f.drivers[from].node
 		if from == restored && node != nil && !isMigrating(node) && node.store.Get(1).Vote == rivalRecord.Tag {
 			t.Error("the restored server keeps its earlier vote under the current rules")
 		}
@@ -334,7 +334,7 @@ func TestEarlierSnapshotLosesItsVotesAndRecovers(t *testing.T) {
 	}
 	f.startServers(selectRange(restored, restored+1))
 	f.requireServing(selectRange(restored, restored+1))
-	state := f.hosts[restored].node.store.Get(0)
+	state := f.drivers[restored].node.store.Get(0)
 	if horizon := f.getHorizon(restored); state.Record != payeeRecord || state.HasNumber || horizon != 0 {
 		t.Errorf("state %+v and horizon %d, expected the payee's record, no AN and horizon 0", state, horizon)
 	}
@@ -435,7 +435,7 @@ func TestMigrationKeepsEverySavedRecordUnderRandomFaults(t *testing.T) {
 			f.requireServing(f.size.All())
 			for id, h := range histories {
 				expected := h.spent
-				if h.isSaved || h.isPossible && f.hosts[0].node.store.Get(id).Record == h.next {
+				if h.isSaved || h.isPossible && f.drivers[0].node.store.Get(id).Record == h.next {
 					expected = h.next
 				}
 				f.requireRecord(id, expected, 0)

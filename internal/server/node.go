@@ -28,7 +28,7 @@ const defaultHeartbeatInterval = 200 * time.Millisecond
 // Node is one process of one server. It connects the components, each of which has its own lock or none.
 type Node struct {
 	self     coin.ServerIndex
-	host     Host
+	driver   Driver
 	store    *store.Store
 	frontend *frontend.Frontend
 	writer   *writer
@@ -44,8 +44,8 @@ type Node struct {
 // shows that nothing was lost, and recovers first otherwise.
 func NewNode(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	startedAt, random := config.Host.Now(), entropy.Source{Reader: cmp.Or(config.Random, rand.Reader)}
-	n := &Node{self: config.Self, host: config.Host, store: config.Store}
+	startedAt, random := config.Driver.Now(), entropy.Source{Reader: cmp.Or(config.Random, rand.Reader)}
+	n := &Node{self: config.Self, driver: config.Driver, store: config.Store}
 	members, err := membership.NewTable(membership.Config{
 		Fleet: config.Fleet, IdentityKey: config.IdentityKey, ListIdentityKeys: config.ListIdentityKeys,
 		Self: config.Self, Size: config.Size, Store: config.Store, Random: random, Logger: config.Logger,
@@ -58,18 +58,18 @@ func NewNode(config Config) (*Node, error) {
 	shared := members.GetShared()
 	var secret [32]byte
 	random.Fill(secret[:])
-	n.relay = relay.New(config.Self, config.Size, config.Host, uint32(random.Uint64()))
-	n.relays = relaytable.New(config.Self, config.Host)
+	n.relay = relay.New(config.Self, config.Size, config.Driver, uint32(random.Uint64()))
+	n.relays = relaytable.New(config.Self, config.Driver)
 	n.relay.SeparateRelays = n.relays
 	n.gateway = gateway.New(gateway.Config{
 		Self: config.Self, Size: config.Size, Clock: shared.Clock, Forwarder: n.relay, Seed: secret,
 	})
 	n.issuer = &repair.Issuer{Self: config.Self, Store: config.Store, Keys: &shared.SigningKeys, Clock: shared.Clock}
 	n.target = repair.NewTarget(config.Self, config.Size, n.relay, random.Uint64())
-	n.outbox = outbox.New(config.Host, n.relay, config.Store.Position())
+	n.outbox = outbox.New(config.Driver, n.relay, config.Store.Position())
 	n.writer = newWriter(config, members, n.relay, n.outbox, random)
 	n.frontend = frontend.New(frontend.Config{
-		Self: config.Self, Size: config.Size, ChannelKey: config.ChannelKey, Network: config.Host, Random: random, Store: config.Store,
+		Self: config.Self, Size: config.Size, ChannelKey: config.ChannelKey, Network: config.Driver, Random: random, Store: config.Store,
 		Members: shared, Relay: n.relay, Relays: n.relays, Outbox: n.outbox, Gateway: n.gateway,
 		Issuer: n.issuer, Target: n.target, Writer: n.writer,
 		StartWorker: config.StartWorker, ObserveLatency: config.Observer.PeerLatency,
@@ -90,7 +90,7 @@ func (n *Node) HandlePeerMessages(from coin.ServerIndex, messages [][]byte) {
 func (n *Node) SetValueTable(table coin.ValueTable) { n.writer.transfers.SetValueTable(table) }
 
 // ApplySuccession follows a fleet file with sequence and mintKey, in which the servers of replaced have
-// new keys. The host must already have closed the links of their old keys.
+// new keys. The driver must already have closed the links of their old keys.
 func (n *Node) ApplySuccession(sequence uint8, mintKey ed25519.PublicKey, replaced quorum.Set) {
 	n.writer.transfers.SetMintKey(mintKey)
 	n.writer.RunStep(func(*step.Step) { n.writer.members.ApplySuccession(sequence, replaced) })

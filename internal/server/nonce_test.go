@@ -25,17 +25,17 @@ func TestServerReadsEachNonceWhenItReplies(t *testing.T) {
 	t.Parallel()
 	const server = 1
 	f, random := newRepairFleet(t, 1), &constantReader{}
-	host := f.hosts[server]
-	host.random.reader = random
+	driver := f.drivers[server]
+	driver.random.reader = random
 	for _, op := range []wire.Op{wire.OpTicket, wire.OpCheck, wire.OpTicket, wire.OpCheck} {
 		random.value++
 		packet, _ := f.appendRequest(nil, server, f.buildRequest(op, []coin.ID{repairKeyCoin}, server))
 		// The frame that gets no sealed reply leaves a nonce unused.
 		_, unknownKeyFrame := channel.NewKeyedSession(1, coin.AuthenticityNumber{}, channel.Nonce{}, []byte{0})
-		host.node.HandlePackets(append(buildDatagram(server, unknownKeyFrame), wire.Packet{Data: packet}))
-		f.requireNoError(host.node.Flush())
+		driver.node.HandlePackets(append(buildDatagram(server, unknownKeyFrame), wire.Packet{Data: packet}))
+		f.requireNoError(driver.node.Flush())
 		nonce := bytes.Repeat([]byte{random.value}, len(channel.Nonce{}))
-		if !slices.ContainsFunc(host.packets, func(packet wire.Packet) bool { return bytes.Contains(packet.Data, nonce) }) {
+		if !slices.ContainsFunc(driver.packets, func(packet wire.Packet) bool { return bytes.Contains(packet.Data, nonce) }) {
 			t.Errorf("no reply to %v has the nonce %x that Config.Random gives now", op, nonce)
 		}
 	}

@@ -14,13 +14,13 @@ import (
 func (f *repairFleet) sendTicketRequest(server coin.ServerIndex) channel.Session {
 	request := f.buildRequest(wire.OpTicket, []coin.ID{repairKeyCoin}, server)
 	session, frame := channel.NewKeyedSession(repairKeyCoin, f.deriveNumber(repairKeyCoin, server), channel.Nonce{}, request.Append(nil))
-	f.hosts[server].node.HandlePackets(buildDatagram(server, frame))
+	f.drivers[server].node.HandlePackets(buildDatagram(server, frame))
 	return session
 }
 
 // takeReplies removes and opens the packets of server, which each hold one reply under session.
 func (f *repairFleet) takeReplies(server coin.ServerIndex, session *channel.Session) (replies []wire.Reply) {
-	for _, packet := range f.hosts[server].packets {
+	for _, packet := range f.drivers[server].packets {
 		for envelope := range wire.ParseEnvelopes(packet.Data) {
 			plaintext, err := session.OpenReply(nil, envelope.Frame)
 			f.requireNoError(err)
@@ -29,7 +29,7 @@ func (f *repairFleet) takeReplies(server coin.ServerIndex, session *channel.Sess
 			replies = append(replies, reply)
 		}
 	}
-	f.hosts[server].packets = nil
+	f.drivers[server].packets = nil
 	return replies
 }
 
@@ -39,7 +39,7 @@ func TestFullOutboxRefusesRequestsUntilTheNextSync(t *testing.T) {
 	// An outbox must be full before it holds maxCount messages of size bytes.
 	for name, test := range map[string]struct{ maxCount, size int }{"count": {1 << 20, 0}, "bytes": {1 << 10, 1 << 20}} {
 		f := newRepairFleet(t, 2)
-		node, messages := f.hosts[server].node, []outbox.Message{{Data: make([]byte, test.size)}}
+		node, messages := f.drivers[server].node, []outbox.Message{{Data: make([]byte, test.size)}}
 		f.requireNoError(node.Flush())
 		node.store.PutStamp(node.store.GetStamp())
 		requireStatus := func(expected ...wire.Status) {

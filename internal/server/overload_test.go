@@ -89,16 +89,16 @@ func TestDroppedVotesDoNotKeepSlowServersSaturated(t *testing.T) {
 	}
 	f.runFor(loadTime)
 	healTime := f.waitUntil("every new coin passes on every server", time.Minute, func() bool {
-		for _, host := range f.hosts {
+		for _, driver := range f.drivers {
 			for index := range walletCount {
-				if state := host.node.store.Get(coin.ID(2*index + 1)); state.Classify(2) != replica.ResultPass {
+				if state := driver.node.store.Get(coin.ID(2*index + 1)); state.Classify(2) != replica.ResultPass {
 					return false
 				}
 			}
 		}
 		return savedCount == walletCount
 	})
-	slowest, requestCount := f.hosts[coin.MaxServers-1].node.GetStatus().Counters, countRequests()
+	slowest, requestCount := f.drivers[coin.MaxServers-1].node.GetStatus().Counters, countRequests()
 	t.Logf("healed %v after the load, with %d requests on a slow server; one of them lost %d datagrams and served %v", healTime, requestCount, slowQueues[0].lostCount, slowest.Requests)
 	if slowQueues[0].lostCount < walletCount/4 || slowest.Requests[wire.OpFix] == 0 {
 		t.Fatalf("a slow server lost %d datagrams and got %d fixes, expected an overload that needs repairs", slowQueues[0].lostCount, slowest.Requests[wire.OpFix])

@@ -39,7 +39,7 @@ func TestPaymentsAtThreeTimesTheCapacityFractureFewCoins(t *testing.T) {
 		}
 	}
 	f.waitUntil("every payment is saved", time.Minute, func() bool { f.runFor(100 * time.Millisecond); return savedCount == paymentCount })
-	requests := f.hosts[0].node.GetStatus().Counters.Requests
+	requests := f.drivers[0].node.GetStatus().Counters.Requests
 	if requests[wire.OpAdmit] == 0 || requests[wire.OpFix] > paymentCount/50 || requests[wire.OpVote] > paymentCount*5/4 {
 		t.Errorf("%d payments took %d requests for admission, %d fixes and %d ballots, expected some, at most 2%% and at most 125%%",
 			paymentCount, requests[wire.OpAdmit], requests[wire.OpFix], requests[wire.OpVote])
@@ -56,7 +56,7 @@ func TestRefusedWalletHearsOfTheOverloadFromAnyQuorum(t *testing.T) {
 			ping := parseAs[*wire.Ping](data)
 			if ping != nil {
 				ping.Overload.IsLimiting = true
-				f.hosts[to].queues[from] = append(f.hosts[to].queues[from], wire.EncodePeerMessage(ping))
+				f.drivers[to].queues[from] = append(f.drivers[to].queues[from], wire.EncodePeerMessage(ping))
 			}
 			return ping != nil
 		}
@@ -70,7 +70,7 @@ func TestRefusedWalletHearsOfTheOverloadFromAnyQuorum(t *testing.T) {
 		var results []client.TransferResult
 		w.Rotate([]coin.ID{0}, 0, 10*time.Second, func(r []client.TransferResult, _ error) { results = r })
 		f.waitUntil("the rotation ends", 20*time.Second, func() bool { return results != nil })
-		if refusalCount := f.hosts[(residue+1)%period].node.GetStatus().Counters.BusyReplies; refusalCount == 0 || results[0].Outcome != client.OutcomeSaved {
+		if refusalCount := f.drivers[(residue+1)%period].node.GetStatus().Counters.BusyReplies; refusalCount == 0 || results[0].Outcome != client.OutcomeSaved {
 			t.Errorf("without servers %d modulo %d: outcome %v after %d refusals, expected saved and a refusal", residue, period, results[0].Outcome, refusalCount)
 		}
 	}

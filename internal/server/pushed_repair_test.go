@@ -31,7 +31,7 @@ func newRestorableServers(t *testing.T, walletCount int) *restorableFleet {
 	f.options = store.Options{FS: memfs.New(), DataDirectory: "/data", RuntimeDirectory: "/run", Server: repairTarget}
 	coins := f.openTargetStore()
 	for id := range coin.ID(2 * walletCount) {
-		coins.Put(id, f.hosts[repairTarget].node.store.Get(id))
+		coins.Put(id, f.drivers[repairTarget].node.store.Get(id))
 	}
 	f.startProcess(Config{Self: repairTarget, Store: coins, ChannelKey: f.channelKey})
 	f.waitUntil("all servers serve", time.Minute, f.isServing)
@@ -61,8 +61,8 @@ func (f *restorableFleet) restoreTarget() {
 	for index := range coin.ID(len(f.wallets)) {
 		f.setTargetNumber(2*index+1, false)
 	}
-	f.requireNoError(f.hosts[repairTarget].node.Flush())
-	f.requireNoError(f.hosts[repairTarget].node.store.Close())
+	f.requireNoError(f.drivers[repairTarget].node.Flush())
+	f.requireNoError(f.drivers[repairTarget].node.store.Close())
 	f.options.RuntimeDirectory += "-next"
 	f.startProcess(Config{Self: repairTarget, Store: f.openTargetStore(), ChannelKey: f.channelKey})
 	if missingCount := f.countMissingNumbers(f.size.All()); missingCount != len(f.wallets) {
@@ -106,8 +106,8 @@ func TestStormTakesTwoDatagramsForEachFixAndIsConfirmedByTheNextPoll(t *testing.
 		t.Fatal("no result was deferred")
 	}
 	hasRepaired := false
-	f.wallets[index].Repair(nil, 0, nil, func(report client.RepairReport, err error) {
-		hasRepaired = err == nil && len(report.Unhealthy) == 0
+	f.wallets[index].Repair(nil, 0, nil, func(result client.RepairResult, err error) {
+		hasRepaired = err == nil && len(result.Unhealthy) == 0
 	})
 	f.waitUntil("a caller of Repair has its answer", time.Second, func() bool { return hasRepaired })
 	f.runFor(wire.PollInterval)
@@ -165,7 +165,7 @@ func TestPushedRepairSurvivesTheLossOfItsRelay(t *testing.T) {
 	w.carryPacket = func(server coin.ServerIndex, _ int, deliver func()) {
 		if w.requestCounts[wire.OpFix] == 1 && !hasRestarted {
 			hasRestarted = true
-			f.startProcess(Config{Self: server, Store: f.hosts[server].node.store, ChannelKey: f.channelKey})
+			f.startProcess(Config{Self: server, Store: f.drivers[server].node.store, ChannelKey: f.channelKey})
 		}
 		deliver()
 	}

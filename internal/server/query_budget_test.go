@@ -17,7 +17,7 @@ func (f *repairFleet) checkSecondGeneration(firstID coin.ID, coinCount int) bool
 	for offset := range coin.ID(coinCount) {
 		request.Coins = append(request.Coins, coin.Version{Coin: firstID + offset, Generation: 2})
 	}
-	node := f.hosts[budgetTestServer].node
+	node := f.drivers[budgetTestServer].node
 	queryCount := node.GetStatus().Counters.Queries
 	packet, _ := f.appendRequest(nil, budgetTestServer, request)
 	f.requests[budgetTestServer] = append(f.requests[budgetTestServer], wire.Packet{Endpoint: wire.Endpoint{Stream: 1}, Data: packet})
@@ -48,7 +48,7 @@ func TestUsefulQueriesCostNoBudget(t *testing.T) {
 		firstID := 1 + batch*wire.MaxRequestCoins
 		for peer := range f.size.All().Without(budgetTestServer).Members() {
 			for id := firstID; id < firstID+wire.MaxRequestCoins; id++ {
-				f.hosts[peer].node.store.Put(id, computeIdleState(id, 2))
+				f.drivers[peer].node.store.Put(id, computeIdleState(id, 2))
 			}
 		}
 		if !f.checkSecondGeneration(firstID, wire.MaxRequestCoins) {

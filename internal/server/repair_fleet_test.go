@@ -79,15 +79,15 @@ func (f *repairFleet) startMember(server coin.ServerIndex) {
 
 // isServing reports whether every server sees all its peers serving in one epoch.
 func (f *repairFleet) isServing() bool {
-	return !slices.ContainsFunc(f.hosts, func(host *testHost) bool {
-		status := host.node.GetStatus()
-		return status.ServingPeers.Len() < coin.MaxServers-1 || status.Epoch != f.hosts[0].node.writer.members.GetEpoch()
+	return !slices.ContainsFunc(f.drivers, func(driver *testDriver) bool {
+		status := driver.node.GetStatus()
+		return status.ServingPeers.Len() < coin.MaxServers-1 || status.Epoch != f.drivers[0].node.writer.members.GetEpoch()
 	})
 }
 
 // castVote gives server a vote for the next owner of coin id.
 func (f *repairFleet) castVote(server coin.ServerIndex, id coin.ID) {
-	n := f.hosts[server].node
+	n := f.drivers[server].node
 	state := n.store.Get(id)
 	state.HasVote = true
 	n.writer.RunStep(func(s *step.Step) { n.writer.transfers.StoreVote(s, id, &state) })
@@ -116,7 +116,7 @@ func (f *repairFleet) runUntil(isDone func() bool) {
 		if f.now > deadline {
 			f.tb.Fatalf("%d requests are unanswered after a minute", len(f.replies))
 		}
-		for server := range f.hosts {
+		for server := range f.drivers {
 			f.runMember(coin.ServerIndex(server))
 		}
 	}

@@ -17,7 +17,7 @@ var retiredSigner = replica.Signer{Server: successor, KeyNumber: 1, Key: identit
 func startNodeAfterSuccession(t *testing.T) *Node {
 	f := newRepairFleet(t, 1)
 	node, err := NewNode(Config{
-		Self: 0, Size: f.size, Host: f.hosts[0], Store: f.openEmptyStore(0), ChannelKey: f.channelKey, IdentityKey: identityKeys[0],
+		Self: 0, Size: f.size, Driver: f.drivers[0], Store: f.openEmptyStore(0), ChannelKey: f.channelKey, IdentityKey: identityKeys[0],
 		ListIdentityKeys: func(server coin.ServerIndex) []ed25519.PublicKey {
 			if server == successor {
 				return append(listIdentityKeys(server), listIdentityKeys(2)...)

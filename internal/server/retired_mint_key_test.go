@@ -30,12 +30,12 @@ func TestMintOfARetiredKeyIsInvalidAndVoidsNoOther(t *testing.T) {
 				}
 				signature := ed25519.Sign(key, coin.BuildMintMessage(coin.FleetID{}, id, f.buildTree(id).Root()))
 				offers = append(offers, client.Offer{Version: coin.Version{Coin: id}, MintSignature: (*[64]byte)(signature)})
-				for _, host := range f.hosts {
-					host.node.store.Put(id, replica.State{Report: quorum.Report{Round: test.round}})
+				for _, driver := range f.drivers {
+					driver.node.store.Put(id, replica.State{Report: quorum.Report{Round: test.round}})
 				}
 			}
-			for _, host := range f.hosts {
-				host.node.ApplySuccession(0, currentKey.Public().(ed25519.PublicKey), 0)
+			for _, driver := range f.drivers {
+				driver.node.ApplySuccession(0, currentKey.Public().(ed25519.PublicKey), 0)
 			}
 			var results []client.TransferResult
 			f.openWallet(nil).Receive(offers, 1, 10*time.Second, func(r []client.TransferResult, _ error) { results = r })

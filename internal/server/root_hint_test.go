@@ -38,10 +38,10 @@ func TestRootOfACoinThatNoBoxCoversIsDerived(t *testing.T) {
 	const coinCount = 8
 	f := newWalletFleet(t, coinCount+1, time.Millisecond)
 	w, isEdited := f.openFracturedWallet(coinCount, 1<<repairTarget), false
-	for _, host := range f.hosts {
-		state := host.node.store.Get(0)
+	for _, driver := range f.drivers {
+		state := driver.node.store.Get(0)
 		state.HasNumber, state.Number = false, coin.AuthenticityNumber{}
-		host.node.store.Put(0, state)
+		driver.node.store.Put(0, state)
 	}
 	w.onReply = func(reply *wire.Reply) {
 		if reply.Collect == nil || len(reply.Collect.Tickets) < f.size.Quorum() {

@@ -8,7 +8,7 @@ type RelayLink struct {
 	link *relaytable.Link
 }
 
-// AddRelay returns the link for connection, whose certificate the host has verified.
+// AddRelay returns the link for connection, whose certificate the driver has verified.
 // It fails if the operator has too many relays.
 func (n *Node) AddRelay(connection relaytable.Connection) (*RelayLink, error) {
 	link, err := n.relays.AddLink(connection)

@@ -16,7 +16,7 @@ import (
 // relayDialTime outlasts the recovery of a restored server, so its peers reach it before any relay does.
 const relayDialTime = 300 * time.Millisecond
 
-// testRelay is the Host of one separate relay of a walletFleet. Its port is its index in walletFleet.relays.
+// testRelay is the Driver of one separate relay of a walletFleet. Its port is its index in walletFleet.relays.
 type testRelay struct {
 	*relaynode.Node
 	fleet    *walletFleet
@@ -33,7 +33,7 @@ func (f *walletFleet) startRelays() {
 		address := netip.AddrPortFrom(netip.MustParseAddr("2001:db8::1"), uint16(len(f.relays)))
 		r := &testRelay{fleet: f, operator: operator, address: address}
 		r.Node = relaynode.New(relaynode.Config{
-			Operator: operator, Size: f.size, Host: r, Random: rand.NewChaCha8([32]byte{byte(len(f.relays))}),
+			Operator: operator, Size: f.size, Driver: r, Random: rand.NewChaCha8([32]byte{byte(len(f.relays))}),
 			Redial: func(server coin.ServerIndex) { f.startTimer(relayDialTime, func() { r.connect(server) }) },
 		})
 		f.relays = append(f.relays, r)
@@ -53,7 +53,7 @@ func (r *testRelay) receive(handle func()) {
 }
 
 func (r *testRelay) connect(server coin.ServerIndex) {
-	node := r.fleet.hosts[server].node
+	node := r.fleet.drivers[server].node
 	if link := r.links[server]; link != nil && link.node == node {
 		return
 	}
@@ -78,7 +78,7 @@ func (r *testRelay) Now() time.Duration { return r.fleet.now }
 func (r *testRelay) SendPeer(peer coin.ServerIndex, message []byte, _ bool) {
 	link := r.links[peer]
 	r.fleet.startTimer(r.fleet.delay, func() {
-		if link.node == r.fleet.hosts[peer].node {
+		if link.node == r.fleet.drivers[peer].node {
 			link.HandleMessages([][]byte{message})
 		}
 	})
@@ -143,9 +143,9 @@ func TestStormThroughSeparateRelaysSparesTheServers(t *testing.T) {
 func TestStormSurvivesTheLossOfEveryRelayWhileItHoldsFixes(t *testing.T) {
 	t.Parallel()
 	f := newRelayedFleet(t)
-	records := f.hosts[repairTarget].node.TakeSubscriptionRecords(nil)
+	records := f.drivers[repairTarget].node.TakeSubscriptionRecords(nil)
 	f.restoreTarget()
-	f.hosts[repairTarget].node.RestoreSubscriptions(records)
+	f.drivers[repairTarget].node.RestoreSubscriptions(records)
 	f.waitUntil("the relays hold fixes", 2*time.Second, func() bool {
 		return f.sumRelayCounts(func(s relaynode.Status) int { return s.Gateway.HeldCoins }) > 0
 	})
@@ -159,7 +159,7 @@ func TestStormSurvivesTheLossOfEveryRelayWhileItHoldsFixes(t *testing.T) {
 	f.runFor(wire.RelayTimeout)
 	for index, w := range f.wallets {
 		// The restored server counts no relay as lost for wire.RelayLinkTime.
-		hasNumber := f.hosts[repairTarget].node.store.Get(coin.ID(2*index + 1)).HasNumber
+		hasNumber := f.drivers[repairTarget].node.store.Get(coin.ID(2*index + 1)).HasNumber
 		if !hasNumber && !w.polledServers.Has(repairTarget) {
 			t.Fatalf("wallet %d, which has a backup, has not repaired its coin", index)
 		}

@@ -84,12 +84,12 @@ func TestFleetStartsWithARoundTripAboveThePassTimeout(t *testing.T) {
 	for server := range f.size.All().Members() {
 		f.startNode(server, f.openEmptyStore(server))
 	}
-	for ; f.hosts[0].node.GetStatus().Phase != PhaseServing; f.runSteps(1) {
+	for ; f.drivers[0].node.GetStatus().Phase != PhaseServing; f.runSteps(1) {
 		if f.now > 2*time.Minute {
-			t.Fatalf("server 0 is in phase %v after %v, expected it to serve", f.hosts[0].node.GetStatus().Phase, f.now)
+			t.Fatalf("server 0 is in phase %v after %v, expected it to serve", f.drivers[0].node.GetStatus().Phase, f.now)
 		}
 		for ; len(delayed) > 0 && delayed[0].dueAt <= f.now; delayed = delayed[1:] {
-			queue := &f.hosts[delayed[0].to].queues[delayed[0].from]
+			queue := &f.drivers[delayed[0].to].queues[delayed[0].from]
 			*queue = append(*queue, delayed[0].data)
 		}
 	}

@@ -35,7 +35,7 @@ func TestSlowLinkQueuesNoRepeatedIncarnationSet(t *testing.T) {
 		}
 		f.isDropped = nil
 		for from, messages := range queues {
-			f.hosts[repairTarget].node.HandlePeerMessages(coin.ServerIndex(from), messages)
+			f.drivers[repairTarget].node.HandlePeerMessages(coin.ServerIndex(from), messages)
 		}
 	}
 	f.waitUntil("all servers serve", 10*time.Second, f.isServing)

@@ -62,7 +62,7 @@ func (l *slowLink) carryMessages() {
 			if l.isUplink {
 				from, to = to, from
 			}
-			received := &l.fleet.hosts[to].queues[from]
+			received := &l.fleet.drivers[to].queues[from]
 			*received, l.queues[peer], l.progress[peer] = append(*received, queue[0]), queue[1:], 0
 		}
 	}
@@ -73,7 +73,7 @@ func (l *slowLink) runUntil(neededBytes int, isDone func(Status) bool) {
 	f := l.fleet
 	f.tb.Helper()
 	startedAt, timeout := f.now, 3*time.Duration(neededBytes)*time.Second/time.Duration(l.bytesPerSecond)
-	for status := f.hosts[0].node.GetStatus(); !isDone(status); status = f.hosts[0].node.GetStatus() {
+	for status := f.drivers[0].node.GetStatus(); !isDone(status); status = f.drivers[0].node.GetStatus() {
 		if f.now-startedAt > timeout || l.offeredBytes > 3*neededBytes {
 			f.tb.Fatalf("after %v and %d offered bytes the target has compared %d blocks and has %+v, expected it to finish within %v and %d bytes",
 				f.now-startedAt, l.offeredBytes, status.ComparedBlocks, status.Coins, timeout, 3*neededBytes)
@@ -91,7 +91,7 @@ func (l *slowLink) runWhileEpochsChange(neededBytes int, firstRecoveryDelay, epo
 	recoverAt, epochs := f.now+firstRecoveryDelay, map[quorum.Epoch]bool{}
 	l.runUntil(neededBytes, func(status Status) bool {
 		if epochs[status.Epoch] = true; f.now >= recoverAt {
-			peer := f.hosts[1].node.writer
+			peer := f.drivers[1].node.writer
 			peer.RunStep(peer.beginCatchUp)
 			peer.RunStep(peer.beginServing)
 			recoverAt += epochDuration

@@ -21,7 +21,7 @@ func newSlowVoterFleet(t *testing.T, delay time.Duration) *slowVoterFleet {
 	f := &slowVoterFleet{newRepairFleet(t, 1), map[time.Duration][]func(){}}
 	f.isDropped = func(from, to coin.ServerIndex, data []byte) bool {
 		if max(from, to) == slowVoter {
-			queue := &f.hosts[to].queues[from]
+			queue := &f.drivers[to].queues[from]
 			f.deliveries[f.now+delay] = append(f.deliveries[f.now+delay], func() { *queue = append(*queue, data) })
 		}
 		return max(from, to) >= slowVoter
@@ -48,7 +48,7 @@ func (f *slowVoterFleet) runWithDelay(duration time.Duration) {
 func (f *slowVoterFleet) requireDecisionInFirstRound() {
 	f.tb.Helper()
 	for server := range slowVoter {
-		node := f.hosts[server].node
+		node := f.drivers[server].node
 		generation, advanceCount := node.store.Get(0).Record.Generation, node.GetStatus().Counters.RoundAdvances
 		if generation != 2 || advanceCount != 0 {
 			f.tb.Fatalf("server %d has generation %d and has left %d rounds, expected 2 and 0", server, generation, advanceCount)

@@ -96,7 +96,7 @@ func (f *startUpFleet) answerComparison(request *wire.Compare, message []byte) [
 	}
 	key := slices.Clone(message)
 	for _, asked := range request.Blocks {
-		key = binary.AppendUvarint(key, f.hosts[1].node.store.GetBlockRevision(int(asked.Block)))
+		key = binary.AppendUvarint(key, f.drivers[1].node.store.GetBlockRevision(int(asked.Block)))
 	}
 	if f.digestReplies[string(key)] == nil {
 		f.digestReplies[string(key)] = f.callPeer(1, message)
@@ -106,9 +106,9 @@ func (f *startUpFleet) answerComparison(request *wire.Compare, message []byte) [
 
 // callPeer delivers messages from the target to peer, and returns its messages to the target.
 func (f *startUpFleet) callPeer(peer coin.ServerIndex, messages ...[]byte) (replies [][]byte) {
-	f.hosts[peer].node.HandlePeerMessages(0, messages)
-	f.requireNoError(f.hosts[peer].node.Flush())
-	replies, f.hosts[0].queues[peer] = f.hosts[0].queues[peer], nil
+	f.drivers[peer].node.HandlePeerMessages(0, messages)
+	f.requireNoError(f.drivers[peer].node.Flush())
+	replies, f.drivers[0].queues[peer] = f.drivers[0].queues[peer], nil
 	return replies
 }
 
@@ -124,7 +124,7 @@ func (f *startUpFleet) tickPeers() {
 	defer f.peerMutex.Unlock()
 	f.now += TickInterval
 	for range transfersPerTick {
-		coins, id := f.hosts[1].node.store, coin.ID(rand.N(*catchUpCoinCount))
+		coins, id := f.drivers[1].node.store, coin.ID(rand.N(*catchUpCoinCount))
 		coins.Put(id, computeIdleState(id, coins.Get(id).Record.Generation+1))
 	}
 	query := &wire.Query{Coins: []coin.ID{coin.ID(rand.N(*catchUpCoinCount))}}
@@ -147,7 +147,7 @@ func (f *startUpFleet) runTarget(ctx context.Context, coins *store.Store) {
 	peerContext := pprof.WithLabels(ctx, pprof.Labels("server", "peer"))
 	var err error
 	f.target, err = NewNode(Config{
-		Size: f.size, IdentityKey: identityKeys[0], ListIdentityKeys: listIdentityKeys, Store: coins, Host: f,
+		Size: f.size, IdentityKey: identityKeys[0], ListIdentityKeys: listIdentityKeys, Store: coins, Driver: f,
 		StartWorker: group.Go,
 	})
 	f.requireNoError(err)

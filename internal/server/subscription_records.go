@@ -7,5 +7,5 @@ func (n *Node) TakeSubscriptionRecords(buffer []byte) []byte { return n.gateway.
 // RestoreSubscriptions adds the subscriptions of an earlier process, and returns how many. records is a sequence
 // of results of TakeSubscriptionRecords, with any damage. Of several sequences, the newest must be restored first.
 func (n *Node) RestoreSubscriptions(records []byte) int {
-	return n.gateway.RestoreRecords(records, n.host.Now())
+	return n.gateway.RestoreRecords(records, n.driver.Now())
 }

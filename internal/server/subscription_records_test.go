@@ -24,8 +24,8 @@ type journals [coin.MaxServers][]byte
 func newSubscribedFleet(t *testing.T) (*walletFleet, *journals) {
 	f, stored := newWalletFleet(t, restartWalletCount, restartDelay), new(journals)
 	f.startWallets(1)
-	for _, host := range f.hosts {
-		stored[host.self] = host.node.TakeSubscriptionRecords(nil)
+	for _, driver := range f.drivers {
+		stored[driver.self] = driver.node.TakeSubscriptionRecords(nil)
 	}
 	return f, stored
 }
@@ -33,7 +33,7 @@ func newSubscribedFleet(t *testing.T) (*walletFleet, *journals) {
 // restartServers gives servers new processes on their disks, and returns the number of restored subscriptions.
 func (f *walletFleet) restartServers(servers quorum.Set, stored *journals) (restoredCount int) {
 	for server := range servers.Members() {
-		node := f.startProcess(Config{Self: server, Store: f.hosts[server].node.store, ChannelKey: f.channelKey})
+		node := f.startProcess(Config{Self: server, Store: f.drivers[server].node.store, ChannelKey: f.channelKey})
 		restoredCount += node.RestoreSubscriptions(stored[server])
 	}
 	return restoredCount

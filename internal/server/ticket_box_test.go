@@ -13,7 +13,7 @@ func TestIssuerSealsBoxesOnlyForSyncedPassingCoinsOfItsEpoch(t *testing.T) {
 	t.Parallel()
 	const relay, issuer = 1, 2
 	f := newRepairFleet(t, 5)
-	node := f.hosts[issuer].node
+	node := f.drivers[issuer].node
 	var replies []*wire.IssueReply
 	f.isDropped = func(_, _ coin.ServerIndex, message []byte) bool {
 		parsed, _ := wire.ParsePeerMessage(message)

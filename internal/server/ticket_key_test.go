@@ -55,7 +55,7 @@ func TestTicketKeyOpensOnlyAFixUnderAQuorumOfShares(t *testing.T) {
 		a := attempt{fleet: f, op: wire.OpFix}
 		a.shares, _ = f.requestShares()
 		test.edit(&a)
-		node, request := f.hosts[a.shares.Target].node, f.buildRequest(a.op, []coin.ID{1}, a.shares.Target)
+		node, request := f.drivers[a.shares.Target].node, f.buildRequest(a.op, []coin.ID{1}, a.shares.Target)
 		request.Target = repairTarget + 1
 		_, frame := channel.NewTicketKeyedSession(a.shares, channel.Nonce{}, request.Append(nil))
 		node.HandlePackets(buildDatagram(a.shares.Target, frame))
@@ -64,7 +64,7 @@ func TestTicketKeyOpensOnlyAFixUnderAQuorumOfShares(t *testing.T) {
 			t.Errorf("%s: counters = %+v, expected the request to be served: %t", name, counters.FrontendCounters, test.isServed)
 		}
 		// The fix has no ticket.
-		if f.hosts[repairTarget].node.store.Get(1).HasNumber {
+		if f.drivers[repairTarget].node.store.Get(1).HasNumber {
 			t.Errorf("%s: shares alone installed an AN", name)
 		}
 	}
@@ -100,7 +100,7 @@ func TestShareNeedsTheNumberOfAnIdleRecord(t *testing.T) {
 	seed = f.seed
 	for name, test := range tests {
 		id++
-		coins, request := f.hosts[issuer].node.store, f.buildRequest(wire.OpTicket, []coin.ID{id}, issuer)
+		coins, request := f.drivers[issuer].node.store, f.buildRequest(wire.OpTicket, []coin.ID{id}, issuer)
 		request.Proofs[0].Path = new(f.buildTree(id).Path(issuer))
 		if state := coins.Get(id); test.editState != nil {
 			test.editState(&state)
@@ -149,11 +149,11 @@ func TestVerdictsOfAnotherProcessOrEpochOrAfterTheExpiryApproveNothing(t *testin
 				return false
 			}
 			test.edit(verdicts)
-			f.hosts[to].queues[from] = append(f.hosts[to].queues[from], wire.EncodePeerMessage(verdicts))
+			f.drivers[to].queues[from] = append(f.drivers[to].queues[from], wire.EncodePeerMessage(verdicts))
 			return true
 		}
 		reply := f.requestFix([]coin.ID{1}, tickets)
-		if f.awaitReplies(); reply.Results[0] != test.expected || f.hosts[repairTarget].node.store.Get(1).HasNumber != (test.expected == replica.ResultPass) {
+		if f.awaitReplies(); reply.Results[0] != test.expected || f.drivers[repairTarget].node.store.Get(1).HasNumber != (test.expected == replica.ResultPass) {
 			t.Errorf("%s: result = %v, expected %v", name, reply.Results[0], test.expected)
 		}
 	}

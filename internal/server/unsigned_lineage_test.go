@@ -25,8 +25,8 @@ func buildVersion2Lineage(server coin.ServerIndex) []byte {
 func TestFleetWithUnsignedIncarnationsRecoversIntoOneEpoch(t *testing.T) {
 	t.Parallel()
 	f := startRepairFleet(t, 1)
-	for _, host := range f.hosts {
-		host.takeQueues()
+	for _, driver := range f.drivers {
+		driver.takeQueues()
 	}
 	for server := range f.size.All().Members() {
 		coins := f.openEmptyStore(server)

@@ -11,9 +11,9 @@ import (
 
 func TestMintAmongTheValueRangesNeedsARangeAndItsValue(t *testing.T) {
 	f, key := newWalletFleet(t, 1, time.Millisecond), identityKeys[1]
-	for _, host := range f.hosts {
-		host.node.SetValueTable(coin.ValueTable{{First: coin.FirstRangeID, Last: coin.FirstRangeID + 2, Value: 50}})
-		host.node.ApplySuccession(0, key.Public().(ed25519.PublicKey), 0)
+	for _, driver := range f.drivers {
+		driver.node.SetValueTable(coin.ValueTable{{First: coin.FirstRangeID, Last: coin.FirstRangeID + 2, Value: 50}})
+		driver.node.ApplySuccession(0, key.Public().(ed25519.PublicKey), 0)
 	}
 	w := f.openWallet(nil)
 	for offset, signedValue := range []coin.Value{50, 0, 20, 0, 50} {

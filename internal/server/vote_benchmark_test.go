@@ -40,7 +40,7 @@ func measureVotes(b *testing.B, running quorum.Set) {
 		(&walletFleet{repairFleet: f}).setTargetNumber(id, true)
 	}
 	f.runUntil(f.isServing)
-	coordinator, voter, paymentCount := f.hosts[0], f.hosts[coin.MaxServers/2], 0
+	coordinator, voter, paymentCount := f.drivers[0], f.drivers[coin.MaxServers/2], 0
 	coordinatorBefore, voterBefore := coordinator.getBusyTime(), voter.getBusyTime()
 	for b.Loop() {
 		for range paymentsPerTick {
@@ -52,7 +52,7 @@ func measureVotes(b *testing.B, running quorum.Set) {
 			if running.Has(server) {
 				f.runServer(server, f.requests[server])
 			} else {
-				f.hosts[server].takeQueues()
+				f.drivers[server].takeQueues()
 			}
 			f.requests[server] = nil
 		}

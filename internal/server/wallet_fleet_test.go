@@ -62,7 +62,7 @@ func (t *testTimer) Stop() bool {
 	return true
 }
 
-// testWallet is the Host of one Client, and keeps its log.
+// testWallet is the Driver of one Client, and keeps its log.
 type testWallet struct {
 	*client.Client
 	fleet   *walletFleet
@@ -104,7 +104,7 @@ func wrapRepairFleet(servers *repairFleet, delay time.Duration) *walletFleet {
 
 // setTargetNumber stores or erases repairTarget's AN of generation 1 of coin id, unnoticed by any wallet.
 func (f *walletFleet) setTargetNumber(id coin.ID, hasNumber bool) {
-	coins := f.hosts[repairTarget].node.store
+	coins := f.drivers[repairTarget].node.store
 	state := coins.Get(id)
 	if state.HasNumber, state.Number = hasNumber, (coin.AuthenticityNumber{}); hasNumber {
 		state.Number = f.deriveNumber(id, repairTarget)
@@ -114,11 +114,11 @@ func (f *walletFleet) setTargetNumber(id coin.ID, hasNumber bool) {
 
 // listSavedEntries returns the log of a wallet that has just saved ids on every server.
 func (f *walletFleet) listSavedEntries(ids ...coin.ID) (entries []client.Entry) {
-	for _, host := range f.hosts {
-		entries = append(entries, client.Entry{Kind: client.EntryChecked, Server: host.self, Incarnations: host.node.writer.members.CountIncarnations()})
+	for _, driver := range f.drivers {
+		entries = append(entries, client.Entry{Kind: client.EntryChecked, Server: driver.self, Incarnations: driver.node.writer.members.CountIncarnations()})
 	}
 	for _, id := range ids {
-		entries = append(entries, client.Entry{Kind: client.EntrySaved, Version: coin.Version{Coin: id, Generation: 1}, Stamp: uint32(f.hosts[0].node.writer.members.GetShared().Clock.GetStamp(f.now))})
+		entries = append(entries, client.Entry{Kind: client.EntrySaved, Version: coin.Version{Coin: id, Generation: 1}, Stamp: uint32(f.drivers[0].node.writer.members.GetShared().Clock.GetStamp(f.now))})
 	}
 	return entries
 }
@@ -143,7 +143,7 @@ func (w *testWallet) buildConfig() client.Config {
 	f := w.fleet
 	return client.Config{
 		Fleet: &client.Fleet{Size: f.size, ChannelKeys: slices.Repeat([]hpke.PublicKey{f.channelKey.PublicKey()}, int(f.size))},
-		Seed:  f.seed, Host: w, ID: w.id, Random: f.random, Observer: w, DisablePollSpread: true, GetSlowStreams: w.getSlowStreams,
+		Seed:  f.seed, Driver: w, ID: w.id, Random: f.random, Observer: w, DisablePollSpread: true, GetSlowStreams: w.getSlowStreams,
 	}
 }
 
@@ -260,29 +260,29 @@ func (f *walletFleet) runStep() {
 		timer.callback()
 	}
 	delete(f.timers, f.now)
-	for _, host := range f.hosts {
-		for queue := &f.queues[host.self]; queue.inputs.Len() > 0 && queue.inputs.At(0).doneAt <= f.now; {
-			queue.inputs.Pop().handle(host.node)
+	for _, driver := range f.drivers {
+		for queue := &f.queues[driver.self]; queue.inputs.Len() > 0 && queue.inputs.At(0).doneAt <= f.now; {
+			queue.inputs.Pop().handle(driver.node)
 		}
 		if f.now%TickInterval == 0 {
-			host.node.Tick()
+			driver.node.Tick()
 		}
-		if host.node.store.BufferedBytes() > 0 || f.now%TickInterval == 0 {
-			f.requireNoError(host.node.Flush())
+		if driver.node.store.BufferedBytes() > 0 || f.now%TickInterval == 0 {
+			f.requireNoError(driver.node.Flush())
 		}
 	}
-	for _, host := range f.hosts {
-		f.carryOutput(host)
+	for _, driver := range f.drivers {
+		f.carryOutput(driver)
 	}
 }
 
 // carryOutput delivers, after the delay, the messages to host and its packets for wallets.
-func (f *walletFleet) carryOutput(host *testHost) {
-	for from, messages := range &host.queues {
+func (f *walletFleet) carryOutput(driver *testDriver) {
+	for from, messages := range &driver.queues {
 		if len(messages) == 0 {
 			continue
 		}
-		host.queues[from] = nil
+		driver.queues[from] = nil
 		requestCount := 0
 		for _, message := range messages {
 			if !wire.IsRelayed(message) {
@@ -295,19 +295,19 @@ func (f *walletFleet) carryOutput(host *testHost) {
 			}
 		}
 		f.startTimer(f.delay, func() {
-			f.queues[host.self].push(requestCount, f.now, func(node *Node) { node.HandlePeerMessages(coin.ServerIndex(from), messages) })
+			f.queues[driver.self].push(requestCount, f.now, func(node *Node) { node.HandlePeerMessages(coin.ServerIndex(from), messages) })
 		})
 	}
-	for _, packet := range host.packets {
+	for _, packet := range driver.packets {
 		f.startTimer(f.delay, func() {
 			for envelope := range wire.ParseEnvelopes(packet.Data) {
 				if w := f.wallets[envelope.Client]; packet.Endpoint.Stream != 0 || !w.dropOversized(packet.Data) {
-					w.carryPacket(host.self, len(envelope.Frame), func() { w.handleEnvelope(envelope) })
+					w.carryPacket(driver.self, len(envelope.Frame), func() { w.handleEnvelope(envelope) })
 				}
 			}
 		})
 	}
-	host.packets = nil
+	driver.packets = nil
 }
 
 func (f *walletFleet) runFor(duration time.Duration) {
@@ -330,7 +330,7 @@ func (f *walletFleet) waitUntil(condition string, timeout time.Duration, isDone 
 
 func (f *walletFleet) countMissingNumbers(servers quorum.Set) (count int) {
 	for server := range servers.Members() {
-		count += f.hosts[server].node.store.GetCounts().WithoutNumber
+		count += f.drivers[server].node.store.GetCounts().WithoutNumber
 	}
 	return count
 }

@@ -17,7 +17,7 @@ func (f *walletFleet) openFracturedWallet(coinCount int, servers quorum.Set) *te
 	for id := range coin.ID(coinCount) {
 		entries = append(entries, client.Entry{Kind: client.EntrySaved, Version: coin.Version{Coin: id, Generation: 1}, UnconfirmedServers: servers})
 		for server := range servers.Members() {
-			coins := f.hosts[server].node.store
+			coins := f.drivers[server].node.store
 			state := coins.Get(id)
 			state.HasNumber, state.Number = false, coin.AuthenticityNumber{}
 			coins.Put(id, state)
@@ -28,9 +28,9 @@ func (f *walletFleet) openFracturedWallet(coinCount int, servers quorum.Set) *te
 
 // findRelays returns the servers that have received an OpCollect.
 func (f *walletFleet) findRelays() (relays quorum.Set) {
-	for _, host := range f.hosts {
-		if host.node.GetStatus().Counters.Requests[wire.OpCollect] > 0 {
-			relays = relays.With(host.self)
+	for _, driver := range f.drivers {
+		if driver.node.GetStatus().Counters.Requests[wire.OpCollect] > 0 {
+			relays = relays.With(driver.self)
 		}
 	}
 	return relays
@@ -192,7 +192,7 @@ func TestNewCoinsDoNotWaitForALostResult(t *testing.T) {
 	w.Start()
 	for _, id := range []coin.ID{1, 2} {
 		f.setTargetNumber(id, false)
-		w.Repair([]coin.ID{id}, 0, nil, func(client.RepairReport, error) {})
+		w.Repair([]coin.ID{id}, 0, nil, func(client.RepairResult, error) {})
 		f.awaitHeal(300 * time.Millisecond)
 	}
 	if w.isConfirmed() {

@@ -22,7 +22,7 @@ import (
 // writer is the single writer of a Node's store. It owns the writer lock, runs the components
 // that change the store under it, and takes them through the phases of recovery.
 type writer struct {
-	host     Host
+	driver   Driver
 	store    *store.Store
 	outbox   *outbox.Outbox
 	router   *relay.Relay
@@ -47,8 +47,8 @@ type writer struct {
 
 func newWriter(config Config, members *membership.Table, router *relay.Relay, box *outbox.Outbox, random entropy.Source) *writer {
 	w := &writer{
-		host: config.Host, store: config.Store, outbox: box, random: random, observer: config.Observer,
-		scans:  scan.New(config.Self, config.Store, members.GetShared(), config.Host.Now),
+		driver: config.Driver, store: config.Store, outbox: box, random: random, observer: config.Observer,
+		scans:  scan.New(config.Self, config.Store, members.GetShared(), config.Driver.Now),
 		router: router, members: members, conflicts: recovery.NewConflicts(config.Logger),
 	}
 	w.catchUp = recovery.NewCatchUp(members, w.store, router, w, random, config.Logger, config.StartWorker)
@@ -66,7 +66,7 @@ func newWriter(config Config, members *membership.Table, router *relay.Relay, bo
 func (w *writer) beginStep() *step.Step {
 	s := step.New()
 	w.mutex.Lock()
-	s.Now, s.StartPosition = w.host.Now(), w.store.Position()
+	s.Now, s.StartPosition = w.driver.Now(), w.store.Position()
 	return s
 }
 
@@ -77,9 +77,9 @@ func (w *writer) endStep(s *step.Step) {
 	position := w.store.Position()
 	w.mutex.Unlock()
 	if position != s.StartPosition {
-		w.host.RequestFlush()
+		w.driver.RequestFlush()
 	}
-	s.Submit(position, w.outbox, w.host, w.random)
+	s.Submit(position, w.outbox, w.driver, w.random)
 }
 
 // RunLocked implements step.Runner.
@@ -97,7 +97,7 @@ func (w *writer) RunStep(run func(*step.Step)) {
 }
 
 // RequestFlush implements step.Runner.
-func (w *writer) RequestFlush() { w.host.RequestFlush() }
+func (w *writer) RequestFlush() { w.driver.RequestFlush() }
 
 func (w *writer) start() {
 	s := w.beginStep()
@@ -192,7 +192,7 @@ func (w *writer) beginRecovery(s *step.Step, reason string) {
 
 // resetComponents follows the start of a recovery. It drops every open exchange, and has the cleared witness flushed.
 func (w *writer) resetComponents() {
-	w.host.RequestFlush()
+	w.driver.RequestFlush()
 	w.catchUp.Reset()
 	w.migration.Reset()
 	w.antiEntropy.Reset()

@@ -14,7 +14,7 @@ import (
 // storeWrongNumbers changes the AN of coin id on servers, as its owner can with a fix.
 func (f *walletFleet) storeWrongNumbers(id coin.ID, servers quorum.Set) {
 	for server := range servers.Members() {
-		coins := f.hosts[server].node.store
+		coins := f.drivers[server].node.store
 		state := coins.Get(id)
 		state.Number[0]++
 		coins.Put(id, state)
@@ -24,7 +24,7 @@ func (f *walletFleet) storeWrongNumbers(id coin.ID, servers quorum.Set) {
 // countRightNumbers returns how many of servers store the AN that seed derives for version.
 func (f *walletFleet) countRightNumbers(seed coin.Seed, version coin.Version, servers quorum.Set) (count int) {
 	for server := range servers.Members() {
-		state := f.hosts[server].node.store.Get(version.Coin)
+		state := f.drivers[server].node.store.Get(version.Coin)
 		if state.Record.Generation == version.Generation && state.Number == seed.DeriveNumber(version, server) {
 			count++
 		}
@@ -74,7 +74,7 @@ func TestPayeeGetsItsVerdictDespiteThePayersWrongANs(t *testing.T) {
 			payee := f.openPayee(seed, running)
 			offer := client.Offer{Version: version, Tokens: f.seed.DeriveTokens(version, coin.MaxServers)}
 			altered := client.Offer{Version: version, Tokens: slices.Clone(offer.Tokens)}
-			altered.Tokens[0] = f.hosts[0].node.store.Get(version.Coin).Number.DeriveToken()
+			altered.Tokens[0] = f.drivers[0].node.store.Get(version.Coin).Number.DeriveToken()
 			name := fmt.Sprintf("%d wrong ANs with %d running servers", wrongCount, runningCount)
 			if outcome := payee.receiveOffer(altered, 2*time.Second); outcome != client.OutcomeInvalid {
 				t.Fatalf("%s: the token of a wrong AN has outcome %v, expected invalid", name, outcome)
@@ -112,7 +112,7 @@ func TestTenantWithWrongANsOnlyDelaysTheOtherAccounts(t *testing.T) {
 				return true
 			})
 		hasQuorum := coin.MaxServers-1-wrongCount >= f.size.Quorum()
-		if isHealed := f.hosts[repairTarget].node.store.Get(wrongCoin).HasNumber; isHealed != hasQuorum {
+		if isHealed := f.drivers[repairTarget].node.store.Get(wrongCoin).HasNumber; isHealed != hasQuorum {
 			t.Errorf("the coin with %d wrong ANs is healed: %t, expected %t", wrongCount, isHealed, hasQuorum)
 		}
 		if count := len(h.listLoadedAccounts()); count > maxLoadedCount {

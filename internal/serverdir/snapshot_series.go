@@ -17,6 +17,8 @@ const (
 	snapshotTimeLayout = "20060102T150405.000Z"
 	// partialName takes the place of the time in the name of a snapshot that is being written.
 	partialName = "partial"
+	// expiredInfix precedes the time in the name of a snapshot that is being removed.
+	expiredInfix = "expired-"
 )
 
 // SnapshotSeries is the snapshots of one server in one directory. Each is named
@@ -72,10 +74,22 @@ func (s SnapshotSeries) Add(now time.Time, keepCount int, write func(directory s
 	if err := errors.Join(os.Rename(partialPath, path), vfs.OS.SyncDirectory(s.Directory)); err != nil {
 		return "", err
 	}
-	var removalErr error
-	for _, expired := range others[:max(len(others)+1-keepCount, 0)] {
-		// After a crash, a half-removed snapshot is thus not in the series.
-		removalErr = errors.Join(removalErr, os.Rename(expired, partialPath), os.RemoveAll(partialPath))
+	return path, s.removeSnapshots(others[:max(len(others)+1-keepCount, 0)])
+}
+
+// removeSnapshots removes paths, and whatever an earlier call has left. It renames
+// them first, so that a half-removed snapshot is not in the series and blocks no later one.
+func (s SnapshotSeries) removeSnapshots(paths []string) error {
+	expiredPrefix := s.getPrefix() + expiredInfix
+	names, err := vfs.OS.List(s.Directory)
+	for _, path := range paths {
+		name := expiredPrefix + strings.TrimPrefix(filepath.Base(path), s.getPrefix())
+		names, err = append(names, name), errors.Join(err, os.Rename(path, filepath.Join(s.Directory, name)))
 	}
-	return path, removalErr
+	for _, name := range names {
+		if strings.HasPrefix(name, expiredPrefix) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(s.Directory, name)))
+		}
+	}
+	return err
 }

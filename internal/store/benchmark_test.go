@@ -154,9 +154,9 @@ func BenchmarkTable(b *testing.B) {
 	requireNoError(b, s.Close())
 }
 
-// BenchmarkFix measures the Get and Put of one fix, with its share of the prefetch and of the log's encoding.
+// BenchmarkFix measures the installation of one coin, with its share of the prefetch and of the log's encoding.
 func BenchmarkFix(b *testing.B) {
-	s, random, ids := mustOpen(b, buildBenchmarkStore(b)), newRandom(1), make([]coin.ID, 16)
+	s, random, ids := mustOpen(b, buildBenchmarkStore(b)), newRandom(1), make([]coin.ID, 64)
 	for index := 0; b.Loop(); index++ {
 		if index%len(ids) == 0 {
 			for position := range ids {
@@ -165,9 +165,10 @@ func BenchmarkFix(b *testing.B) {
 			s.Prefetch(ids)
 			s.buffer = s.buffer[:0] // BenchmarkCommit measures the write.
 		}
-		state := s.Get(ids[index%len(ids)])
-		state.Number[15]++
-		s.Put(ids[index%len(ids)], state)
+		id := ids[index%len(ids)]
+		state := computeMintedState(id)
+		binary.LittleEndian.PutUint64(state.Number[8:], uint64(index+1))
+		s.ApplyFix(id, state.Record, state.Number)
 	}
 	requireNoError(b, s.Close())
 }

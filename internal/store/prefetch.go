@@ -27,7 +27,10 @@ func (s *Store) PrefetchSummaries(versions []coin.Version) {
 func (s *Store) Prefetch(ids []coin.ID) {
 	var sum uint64
 	for _, id := range ids {
-		sum += s.table.findSegment(id).findLargeCell(id).loadAllLines()
+		// The segment's load shares a cache line with its mutex.
+		if owner := s.table.findSegment(id); owner != nil && !owner.isLoading() {
+			sum += owner.findLargeCell(id).loadAllLines()
+		}
 	}
 	runtime.KeepAlive(sum)
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/wal"
@@ -122,16 +123,38 @@ func (s *Store) Put(id coin.ID, state replica.State) {
 	owner := s.lockSegment(id)
 	var previous replica.State
 	owner.get(id, &previous)
-	owner.set(id, &state, &s.table.arena)
+	s.replaceState(owner, id, &previous, &state)
+	owner.mutex.Unlock()
+}
+
+// ApplyFix is Get, [replica.State.ApplyFix] and, if that changes the state, Put, with one lookup of id.
+// It returns the result, and the increase of the coin's generation.
+func (s *Store) ApplyFix(
+	id coin.ID, record quorum.Record, number coin.AuthenticityNumber,
+) (result replica.Result, increase coin.Generation) {
+	owner := s.lockSegment(id)
+	var previous replica.State
+	owner.get(id, &previous)
+	state := previous
+	result = state.ApplyFix(record, number)
+	if state != previous {
+		s.replaceState(owner, id, &previous, &state)
+	}
+	owner.mutex.Unlock()
+	return result, state.Record.Generation - previous.Record.Generation
+}
+
+// replaceState changes id from previous to state, and logs the change. The caller has locked owner.
+func (s *Store) replaceState(owner *segment, id coin.ID, previous, state *replica.State) {
+	owner.set(id, state, &s.table.arena)
 	s.mutex.Lock()
-	s.counts.addState(&previous, -1)
-	s.counts.addState(&state, 1)
+	s.counts.addState(previous, -1)
+	s.counts.addState(state, 1)
 	if state.Record.Generation != previous.Record.Generation {
 		owner.recent.addChange(id, s.stamp)
 	}
-	s.extendBuffer(appendCoinEntry(s.buffer, id, &previous, &state))
+	s.extendBuffer(appendCoinEntry(s.buffer, id, previous, state))
 	s.mutex.Unlock()
-	owner.mutex.Unlock()
 }
 
 // lockSegment locks and returns the segment of id, which it adds if necessary.

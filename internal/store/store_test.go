@@ -221,6 +221,40 @@ func TestBuildManyAndLongLog(t *testing.T) {
 	}
 }
 
+func TestApplyFixLogsOnlyChanges(t *testing.T) {
+	const id = 5
+	options := newOptions(memfs.New())
+	s, expected := mustOpen(t, options), computeMintedState(id)
+	older := expected
+	s.Put(id, older)
+	expected.Record.Generation, expected.Number[15] = 4, 9
+	withOtherNumber := expected
+	withOtherNumber.Number[15]++
+	for _, fix := range []struct {
+		state     replica.State
+		result    replica.Result
+		increase  coin.Generation
+		isChanged bool
+	}{
+		{withOtherNumber, replica.ResultPass, 3, true},
+		{expected, replica.ResultPass, 0, true},
+		{expected, replica.ResultPass, 0, false},
+		{older, replica.ResultSuperseded, 0, false},
+	} {
+		position := s.Position()
+		result, increase := s.ApplyFix(id, fix.state.Record, fix.state.Number)
+		if isChanged := s.Position() > position; result != fix.result || increase != fix.increase || isChanged != fix.isChanged {
+			t.Errorf("result %v, increase %d and isChanged %t, expected %v, %d and %t",
+				result, increase, isChanged, fix.result, fix.increase, fix.isChanged)
+		}
+	}
+	requireNoError(t, s.Close())
+	s = mustOpen(t, options)
+	if s.Get(id) != expected || s.GetCounts().GenerationSum != 4 {
+		t.Errorf("after a restart, the record is %v and the counts %+v, expected generation 4", s.Get(id).Record, s.GetCounts())
+	}
+}
+
 func TestAdoptRecordsEqualsPut(t *testing.T) {
 	adoptingOptions := newOptions(memfs.New())
 	adopting, putting := mustOpen(t, adoptingOptions), mustOpen(t, newOptions(memfs.New()))

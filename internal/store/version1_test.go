@@ -15,7 +15,7 @@ import (
 	"example.com/lodestone/internal/vfs/memfs"
 )
 
-// version1Directory holds files that commit 5d13407 wrote: a data directory in the middle of a
+// version1Directory holds files that release v0.1.0 wrote: a data directory in the middle of a
 // checkpoint, its witness, an earlier snapshot, and the content of both stores as text.
 const version1Directory = "testdata/version1"
 

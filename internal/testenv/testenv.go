@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 )
 
@@ -20,12 +21,21 @@ func RequireProgram(t testing.TB, name string) string {
 	return path
 }
 
-// RequireCommit requires a Git checkout whose history has commit.
-func RequireCommit(t testing.TB, commit string) {
+// BuildRelease returns a temporary directory with the source of release version and its binary, lodestone.
+// It requires that the Git history of projectDirectory has the release.
+func BuildRelease(t testing.TB, projectDirectory, version string) string {
 	t.Helper()
-	if err := exec.Command(RequireProgram(t, "git"), "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
-		skipUnlessCI(t, fmt.Errorf("the test needs commit %s in the Git history: %w", commit, err))
+	const missingCommitExitCode = 3
+	directory := t.TempDir()
+	build := exec.CommandContext(t.Context(), filepath.Join(projectDirectory, "scripts/build-release"), version, directory)
+	output, err := build.CombinedOutput()
+	if build.ProcessState.ExitCode() == missingCommitExitCode {
+		skipUnlessCI(t, fmt.Errorf("the test needs release %s: %s", version, output))
 	}
+	if err != nil {
+		t.Fatalf("build release %s: %v\n%s", version, err, output)
+	}
+	return directory
 }
 
 func skipUnlessCI(t testing.TB, cause error) {

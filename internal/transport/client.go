@@ -82,11 +82,7 @@ type remoteServer struct {
 	version versionHint
 	// failure is nil if the server has answered since the last one.
 	failure atomic.Pointer[sendFailure]
-	// duplicatedAt is when a packet for the server was last sent more than once, or nil.
-	duplicatedAt atomic.Pointer[time.Time]
 }
-
-func (r *remoteServer) recordDuplicate() { r.duplicatedAt.Store(new(time.Now())) }
 
 // NewClient opens the sockets for the servers at addresses, each host:port. It
 // resolves a host name, and dials TCP, on first use. It calls
@@ -240,13 +236,6 @@ func (c *Client) GetSlowStreams() quorum.Set {
 	return c.findStreams((*clientStream).isTransferring)
 }
 
-// HasDuplicated reports whether c has sent some packet to server more than once at or after since:
-// on both UDP and TCP, to several addresses, or again on a new connection.
-func (c *Client) HasDuplicated(server coin.ServerIndex, since time.Time) bool {
-	duplicatedAt := c.servers[server].duplicatedAt.Load()
-	return duplicatedAt != nil && !duplicatedAt.Before(since)
-}
-
 // GetLiveStreams returns the servers with an open TCP connection on which they have sent a reply or a receipt.
 // A connection closes within its reply timeout of a packet that its server does not read.
 // A caller that waits for these servers writes nothing, so its calls keep TCP keepalive enabled. An idle Client sends none.
@@ -290,9 +279,6 @@ func (c *Client) send(server coin.ServerIndex, packet []byte, useStream bool, da
 	shard, selected := c.selectShard(packet), route{useStream: true}
 	if !useStream && !c.options.IsStreamOnly && !isLargePacket(packet) {
 		selected = c.servers[server].path.selectRoute()
-	}
-	if selected.useStream && selected.useDatagram {
-		c.servers[server].recordDuplicate()
 	}
 	if selected.useStream {
 		shard.enqueueStreamPacket(server, packet)

@@ -101,8 +101,6 @@ func (s *clientShard) takeDatagrams(batch []wire.Packet, servers quorum.Set) []w
 			s.client.dropped.Add(uint64(len(queue)))
 		case silence < retransmissionAge:
 			addresses = addresses[:1]
-		case len(addresses) > 1:
-			remote.recordDuplicate()
 		}
 		for _, address := range addresses {
 			for _, packet := range queue {

@@ -145,7 +145,6 @@ func (s *clientStream) maintainConnection() {
 		if packets := s.resetConnection(); hasReply {
 			// The packets get one new connection, unless the server has received them and is silent.
 			for ; len(packets) > 0 && !errors.Is(err, os.ErrDeadlineExceeded) && c.draining.Err() == nil; packets = packets[getFramedSize(packets):] {
-				s.server.recordDuplicate()
 				s.enqueuePacket(packets[prefixSize:getFramedSize(packets)])
 			}
 			s.dialDelay = backoff{}

@@ -68,31 +68,3 @@ func TestConnectionWithACorruptLengthPrefixIsReplaced(t *testing.T) {
 		})
 	}
 }
-
-func TestPacketOnASecondConnectionCountsAsDuplicated(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	startedAt, packet := time.Now(), buildPacket(1, 10)
-	client, replies := startClient(t, listener.Addr().String(), ClientOptions{IsStreamOnly: true})
-	client.Send(0, packet, true)
-	connection, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	framedSize := int64(prefixSize + len(packet))
-	_, _ = io.CopyN(connection, connection, framedSize)
-	receiveValue(t, replies)
-	if client.HasDuplicated(0, startedAt) {
-		t.Error("HasDuplicated is true after one packet on one connection")
-	}
-	client.Send(0, packet, true)
-	_, _ = io.CopyN(io.Discard, connection, framedSize)
-	_ = connection.Close()
-	waitUntil(t, "the unanswered packet is duplicated", func() bool { return client.HasDuplicated(0, startedAt) })
-	if client.HasDuplicated(0, time.Now().Add(time.Hour)) {
-		t.Error("HasDuplicated is true for a time after the last packet")
-	}
-}

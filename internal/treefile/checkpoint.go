@@ -105,7 +105,9 @@ func mergeMemtables(older, newer *memtable) *memtable {
 	merged := newMemtable()
 	for _, table := range []*memtable{older, newer} {
 		if table != nil {
-			table.Ascend(func(c change) bool { addChange(merged, c); return true })
+			for c := range table.listChanges() {
+				addChange(merged, c)
+			}
 		}
 	}
 	return merged
@@ -128,7 +130,7 @@ func (t *Transaction) applyChanges(changes *memtable) (remainder []change, err e
 	// unstartedPartition is that of the last StartPartition that failed. The tree must get no row of it.
 	var unstartedPartition []byte
 	stepEnd := len(t.replaced) + t.file.computeCheckpointStep()
-	changes.Ascend(func(c change) bool {
+	for c := range changes.listChanges() {
 		key := c.getKey()
 		if unstartedPartition != nil && bytes.HasPrefix(key, unstartedPartition) || t.applyChange(c) != nil {
 			remainder, t.damageErr = append(remainder, c), nil
@@ -140,8 +142,10 @@ func (t *Transaction) applyChanges(changes *memtable) (remainder []change, err e
 			err = t.storeCompletedNodes(key)
 			stepEnd = len(t.replaced) + t.file.computeCheckpointStep()
 		}
-		return err == nil
-	})
+		if err != nil {
+			break
+		}
+	}
 	return remainder, err
 }
 

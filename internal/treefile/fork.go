@@ -27,7 +27,8 @@ func (t *Transaction) RunInParallel(count, workerCount int, write func(rows *Tra
 	for index := range forks {
 		forks[index] = *t
 		fork := &forks[index]
-		fork.changes, fork.previousChanges, fork.tags, fork.layers[layerForked] = nil, nil, nil, newMemtable()
+		fork.changes, fork.previousChanges, fork.tags = nil, nil, nil
+		fork.layers[layerForked] = newMemtableWithLevels(0)
 		if index > 0 {
 			workers.Go(func() { errs[index] = runWorker(fork) })
 		}
@@ -36,7 +37,9 @@ func (t *Transaction) RunInParallel(count, workerCount int, write func(rows *Tra
 	workers.Wait()
 	for index := range forks {
 		t.tags = append(t.tags, forks[index].tags...)
-		forks[index].layers[layerForked].Ascend(func(c change) bool { t.addChange(c); return true })
+		for c := range forks[index].layers[layerForked].listChanges() {
+			t.addChange(c)
+		}
 	}
 	return cmp.Or(errs...)
 }

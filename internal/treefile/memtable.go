@@ -4,12 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-
-	"github.com/google/btree"
 )
-
-// memtableDegree keeps the nodes small, since each commit copies those on the paths that it changes.
-const memtableDegree = 4
 
 // changeKind is the method of a Transaction that made a change. The values are part of the stored format.
 type changeKind uint8
@@ -30,11 +25,6 @@ type change struct {
 	keySize int32
 	kind    changeKind
 }
-
-// memtable holds changes by key. A published one is immutable, and nil is empty.
-type memtable = btree.BTreeG[change]
-
-func newMemtable() *memtable { return btree.NewG(memtableDegree, isChangeBefore) }
 
 func isChangeBefore(a, b change) bool {
 	switch {
@@ -74,20 +64,12 @@ func (c change) getValue() []byte {
 
 func compareChangeKey(c change, key []byte) int { return bytes.Compare(c.getKey(), key) }
 
-// cloneMemtable returns a lazy copy of table. Only one goroutine at a time may clone a table.
-func cloneMemtable(table *memtable) *memtable {
-	if table == nil {
-		return newMemtable()
-	}
-	return table.Clone()
-}
-
 // addChange adds c to table, and returns the change that it replaces. The first row of a new partition keeps its kind.
 func addChange(table *memtable, c change) (previous change) {
-	previous, exists := table.ReplaceOrInsert(c)
-	if exists && previous.kind == changeStartPartition && c.kind == changePut {
+	previous = table.putChange(c)
+	if previous.kind == changeStartPartition && c.kind == changePut {
 		c.kind = changeStartPartition
-		table.ReplaceOrInsert(c)
+		table.putChange(c)
 	}
 	return previous
 }
@@ -111,7 +93,7 @@ const (
 func (l *layers) findChange(key []byte) (c change, exists bool) {
 	for index := 0; index < len(l) && !exists; index++ {
 		if l[index] != nil {
-			c, exists = l[index].Get(buildPivot(key))
+			c, exists = l[index].findChange(buildPivot(key))
 		}
 	}
 	return c, exists
@@ -124,10 +106,7 @@ func (l *layers) listChanges(start, end []byte) (changes []change) {
 			continue
 		}
 		newerCount := len(changes)
-		table.AscendRange(buildPivot(start), buildPivot(end), func(c change) bool {
-			changes = append(changes, c)
-			return true
-		})
+		changes = slices.AppendSeq(changes, table.listRange(start, end))
 		if newerCount > 0 && len(changes) > newerCount {
 			slices.SortStableFunc(changes, func(a, b change) int { return compareChangeKey(a, b.getKey()) })
 			changes = slices.CompactFunc(changes, func(a, b change) bool { return compareChangeKey(a, b.getKey()) == 0 })
@@ -140,10 +119,10 @@ func (l *layers) listChanges(start, end []byte) (changes []change) {
 func (l *layers) startsPartition(partition []byte) (isStarted bool) {
 	for _, table := range l {
 		if table != nil && !isStarted {
-			table.AscendGreaterOrEqual(buildPivot(partition), func(c change) bool {
+			for c := range table.listChangesFrom(partition) {
 				isStarted = c.kind == changeStartPartition && bytes.HasPrefix(c.getKey(), partition)
-				return false
-			})
+				break
+			}
 		}
 	}
 	return isStarted

@@ -49,9 +49,9 @@ func (t *Transaction) RunAtomically(access func() error) error {
 func (t *Transaction) undoChanges(count int) {
 	for index, previous := range slices.Backward(t.previousChanges[count:]) {
 		if previous.data == nil {
-			t.getOwnLayer().Delete(t.changes[count+index])
+			t.getOwnLayer().deleteChange(t.changes[count+index])
 		} else {
-			t.getOwnLayer().ReplaceOrInsert(previous)
+			t.getOwnLayer().putChange(previous)
 		}
 	}
 }

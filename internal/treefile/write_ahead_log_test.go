@@ -222,7 +222,7 @@ func TestChangesOfADamagedLeafAreKeptUntilItIsReadable(t *testing.T) {
 		})
 		return err
 	}))
-	if salvaged[string(leaf.key)] != "kept" || file.head.layers[layerRemainder].Len() != 1 {
+	if salvaged[string(leaf.key)] != "kept" || len(slices.Collect(file.head.layers[layerRemainder].listChanges())) != 1 {
 		t.Fatalf("salvaged value is %.8q, expected the one row of the remainder", salvaged[string(leaf.key)])
 	}
 	if _, err := viewRows(file, "a"); !errors.Is(err, ErrDamaged) {

@@ -28,7 +28,7 @@ const (
 	version2Fixtures   = "../../wallet/testdata/version2/"
 )
 
-// testHost serves a copy of the host that release 3ef1663 wrote: alice, bob and carol own 8 coins each. Its fleet is not running.
+// testHost serves a copy of the host that release v0.2.0 wrote: alice, bob and carol own 8 coins each. Its fleet is not running.
 type testHost struct {
 	t                  *testing.T
 	directory, address string

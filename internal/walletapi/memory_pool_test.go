@@ -3,6 +3,7 @@ package walletapi
 import (
 	"context"
 	"errors"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,4 +58,31 @@ func TestReplacedTokenLeavesTheNextItsShareOfThePool(t *testing.T) {
 			t.Errorf("error of the new token is %v, expected none", err)
 		}
 	})
+}
+
+// This is an expected failure: each wallet leaves only a part of what is free, so enough of them leave nothing.
+func TestManyWalletsTogetherFillThePool(t *testing.T) {
+	const capacity, requestSize = 1 << 20, 1 << 14
+	for walletCount, isFull := range map[int]bool{1: false, 32: true} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := newMemoryPool()
+			acquireBytes := func(walletID, route string) error {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				key := tenantKey{walletID: walletID, access: accessWallet, route: route}
+				_, err := pool.acquireBytes(ctx, key, requestSize, capacity)
+				return err
+			}
+			for index := range walletCount {
+				for _, route := range listWalletRoutes() {
+					for acquireBytes(strconv.Itoa(index), route.path) == nil {
+					}
+				}
+			}
+			if err := acquireBytes("shop", "/v1/send"); errors.Is(err, context.DeadlineExceeded) != isFull {
+				t.Errorf("beside %d wallets the error is %v, expected a timeout: %t; "+
+					"if that is fixed, remove the known issue", walletCount, err, isFull)
+			}
+		})
+	}
 }

@@ -17,7 +17,7 @@ import (
 
 func TestLargeBodyIsNotReadWhileTheBudgetIsUsed(t *testing.T) {
 	s := newService(Options{})
-	s.memory.maxQueueTime = time.Millisecond
+	queueTime := s.memory.maxQueueTime
 	readBody := func(size int, isChunked bool) (c *call, readSize int, err error) {
 		body := strings.NewReader(strings.Repeat(" ", size))
 		c = &call{service: s, response: httptest.NewRecorder(), request: httptest.NewRequest(http.MethodPost, "/", body)}
@@ -32,6 +32,8 @@ func TestLargeBodyIsNotReadWhileTheBudgetIsUsed(t *testing.T) {
 	if _, _, secondErr := readBody(1<<20, true); firstErr != nil || secondErr != nil {
 		t.Fatalf("errors of the first two bodies are %v and %v, expected none", firstErr, secondErr)
 	}
+	// Even a free budget is refused once this timeout has passed, so only the refusals use it.
+	s.memory.maxQueueTime = time.Millisecond
 	for _, isChunked := range []bool{false, true} {
 		if _, readSize, err := readBody(1<<20, isChunked); !errors.Is(err, wallet.ErrBusy) || readSize > maxUnreservedSize+1 {
 			t.Errorf("chunked %v: read %d bytes of a third body with error %v, expected wallet.ErrBusy", isChunked, readSize, err)
@@ -45,6 +47,7 @@ func TestLargeBodyIsNotReadWhileTheBudgetIsUsed(t *testing.T) {
 		}
 	}
 	first.releaseMemory()
+	s.memory.maxQueueTime = queueTime
 	if _, _, err := readBody(1<<20, false); err != nil {
 		t.Errorf("error after a release is %v, expected none", err)
 	}

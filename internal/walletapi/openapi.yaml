@@ -852,7 +852,7 @@ components:
         kept: {type: integer, minimum: 1, description: "What a receive with `amount` or `all_or_nothing` has added for good: `saved`, less `change` or `refund`."}
         change: {$ref: "#/components/schemas/Repayment"}
         refund: {$ref: "#/components/schemas/Repayment"}
-        is_withheld: {type: boolean, description: "The receive has paid no change or refund, because a copy or an earlier state of the wallet may have."}
+        is_withheld: {type: boolean, description: "The receive has paid no change or refund, because a coin is uncertain, or because a copy or an earlier state of the wallet may have paid it."}
         unit: {$ref: "#/components/schemas/Unit"}
         coins: {type: array, items: {$ref: "#/components/schemas/CoinOutcome"}}
 

@@ -107,7 +107,7 @@ func (c *call) hasUnit() bool {
 func (c *call) runSend(request wallet.SendRequest) (wallet.SendResult, error) {
 	amount := max(request.Amount, request.Count, request.MaxAmount)
 	if c.hasUnit() && request.Coins == nil && amount > maxUnpooledSize/paymentSizePerCoin {
-		stored, _ := c.wallet.FindOperation(request.IdempotencyKey) // The send reports a failed read.
+		stored, _ := c.wallet.OperationByKey(request.IdempotencyKey) // The send reports a failed read.
 		if err := c.reservePayment(cmp.Or(stored.DistinctCoins, c.wallet.CountPaymentCoins(request))); err != nil {
 			return wallet.SendResult{}, err
 		}

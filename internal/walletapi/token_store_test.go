@@ -134,7 +134,7 @@ func TestHostRestoreCopiesWhatRevokesAReplacedToken(t *testing.T) {
 	}
 }
 
-// readVersion1TokenStore returns the store that release 3ef1663 wrote, and its tokens by wallet ID.
+// readVersion1TokenStore returns the store that release v0.2.0 wrote, and its tokens by wallet ID.
 func readVersion1TokenStore(t *testing.T) (version1 []byte, tokens map[string]string) {
 	const fixtures = "../../wallet/testdata/version2/"
 	tokens = map[string]string{}
@@ -205,7 +205,7 @@ func TestVersion1TokenStoreRevivesNoTokenThatWasReplacedBeforeAndAfterTheUpgrade
 }
 
 func TestTokenStoresOfEarlierReleasesKeepTheirTokens(t *testing.T) {
-	for _, release := range []string{"23ae138", "4fc1787"} {
+	for _, release := range []string{"v0.3.0", "v0.4.0"} {
 		fixture, directory := "../../wallet/testdata/release-"+release, t.TempDir()
 		copyErr := os.CopyFS(directory, os.DirFS(fixture+"/host"))
 		content, readErr := os.ReadFile(filepath.Join(directory, tokenStoreFileName))

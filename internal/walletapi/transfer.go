@@ -42,7 +42,7 @@ func (c *call) transferCoins() (result wallet.AccountTransfer, err error) {
 		return result, err
 	}
 	coinCount := c.wallet.CountPaymentCoins(wallet.SendRequest{Amount: body.Amount, MaxAmount: wallet.MaxAmount})
-	stored, _ := c.wallet.FindOperation(c.getKey()) // The transfer reports a failed read.
+	stored, _ := c.wallet.OperationByKey(c.getKey()) // The transfer reports a failed read.
 	if err := c.reservePayment(cmp.Or(stored.DistinctCoins, coinCount)); err != nil {
 		return result, err
 	}

@@ -15,7 +15,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/capacity"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/transport"
@@ -26,10 +26,10 @@ import (
 // connection from each to each server, they and the BulkNetwork take 130 file descriptors.
 const maxSocketCount = 4
 
-// Connection implements client.Host, except for Append, for any number of wallets.
+// Connection implements client.Driver, except for Append, for any number of wallets.
 type Connection struct {
 	// Limiter bounds the work of all wallets of the Connection.
-	Limiter admission.Limiter
+	Limiter capacity.Limiter
 
 	fleet     *client.Fleet
 	isShared  bool
@@ -102,16 +102,12 @@ func closeTransports(transports ...*transport.Client) error {
 	return group.Wait()
 }
 
-// BuildConfig returns the configuration, without Host and Observer, of a new run of the wallet with id and seed.
+// BuildConfig returns the configuration, without Driver and Observer, of a new run of the wallet with id and seed.
 func (c *Connection) BuildConfig(id uint32, seed coin.Seed) client.Config {
 	return client.Config{
-		Fleet: c.fleet, Seed: seed, ID: id, GetSlowStreams: c.getSlowStreams, HasDuplicated: c.hasDuplicated,
+		Fleet: c.fleet, Seed: seed, ID: id, GetSlowStreams: c.getSlowStreams,
 		Limiter: &c.Limiter, DisablePollSpread: !c.isShared, SharesDatagrams: c.isShared,
 	}
-}
-
-func (c *Connection) hasDuplicated(server coin.ServerIndex, since time.Duration) bool {
-	return c.GetTransport().HasDuplicated(server, c.startTime.Add(since))
 }
 
 func (c *Connection) getSlowStreams() quorum.Set { return c.GetTransport().GetSlowStreams() }
@@ -119,10 +115,10 @@ func (c *Connection) getSlowStreams() quorum.Set { return c.GetTransport().GetSl
 // GetTransport returns the current sockets.
 func (c *Connection) GetTransport() *transport.Client { return c.transport.Load() }
 
-// Now implements client.Host.
+// Now implements client.Driver.
 func (c *Connection) Now() time.Duration { return time.Since(c.startTime) }
 
-// AfterFunc implements client.Host. If the Connection is shared, callback waits for a backlog of datagrams.
+// AfterFunc implements client.Driver. If the Connection is shared, callback waits for a backlog of datagrams.
 func (c *Connection) AfterFunc(delay time.Duration, callback func()) client.Timer {
 	if !c.isShared {
 		return time.AfterFunc(delay, callback)
@@ -130,12 +126,12 @@ func (c *Connection) AfterFunc(delay time.Duration, callback func()) client.Time
 	return time.AfterFunc(delay, func() { c.timers.Add(callback) })
 }
 
-// Send implements client.Host.
+// Send implements client.Driver.
 func (c *Connection) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	c.GetTransport().Send(server, packet, useStream)
 }
 
-// SendToRelay implements engine.RelayHost.
+// SendToRelay implements engine.RelayDriver.
 func (c *Connection) SendToRelay(server coin.ServerIndex, address netip.AddrPort, packet []byte) {
 	c.GetTransport().SendToRelay(server, address, packet)
 }
@@ -143,7 +139,7 @@ func (c *Connection) SendToRelay(server coin.ServerIndex, address netip.AddrPort
 // AccountNetwork is a shared Connection for a wallet that has no subscription of its own, and so no constant address.
 type AccountNetwork struct{ *Connection }
 
-// Send implements client.Host.
+// Send implements client.Driver.
 func (n AccountNetwork) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	n.GetTransport().SendOnAnySocket(server, packet, useStream)
 }

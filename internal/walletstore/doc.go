@@ -55,7 +55,7 @@
 //
 // The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
 // while it has an open coin or is unsettled; "a" while it is an open send with a peer;
-// "u" while its report state is not 0; "r", the kind byte and the request digest while it
+// "u" while its result state is not 0; "r", the kind byte and the request digest while it
 // has "u" or is an open transfer without a key; for a send, "c", the kind byte and the ID and generation varints
 // of its first coin; and for each coin of a receive, cancel or restore, "v" and the varints of ID / 64 and the spent generation.
 //
@@ -89,7 +89,7 @@
 //
 //   - 1 (Entry): kind byte, flags varint, coin varint, generation varint, then the fields that the flags select
 //
-//   - 4 (Operation): kind byte; if 128 is added to it, a report state byte;
+//   - 4 (Operation): kind byte; if 128 is added to it, a result state byte;
 //     ID varint, Unix time in ms varint, idempotency key bytes, request digest bytes, server
 //     set varint, coin count varint; for each coin: ID varint, generation varint, status byte; claim time in ms or 0,
 //     varint; balance change as a varint of its 64-bit two's complement; if 64 is added to the kind byte, the value of

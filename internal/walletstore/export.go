@@ -73,7 +73,7 @@ func (s *Store) exportSalvage(ctx context.Context, identity Identity, yield func
 }
 
 // export yields the records of s as of one commit. Only the ledger and the open operations need that
-// commit's transaction: a later commit changes no other operation, except for its key and report state.
+// commit's transaction: a later commit changes no other operation, except for its key and result state.
 func (s *Store) export(ctx context.Context, identity Identity, yield func(record, error) bool) bool {
 	var h header
 	var entries iter.Seq[client.Entry]

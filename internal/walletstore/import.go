@@ -143,7 +143,7 @@ func (i *importer) writeOperation(t transaction, operation *Operation) error {
 		return fmt.Errorf("%w: operation %d follows operation %d", errInvalidContent, operation.ID, i.header.lastID)
 	}
 	if i.header.lastID = operation.ID; i.backup.IsRestore {
-		operation.LeaveReportToOriginal()
+		operation.LeaveResultToOriginal()
 	}
 	for _, term := range listTerms(operation) {
 		i.indexKeys = append(i.indexKeys, [indexKeySize]byte(t.keys.buildIndexKey(i.getNumber(), term, operation.ID)))

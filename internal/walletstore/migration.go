@@ -192,7 +192,7 @@ func convertRecord(source walletformat.Record) record {
 // convertOperation returns an operation of any earlier release in the current format.
 func convertOperation(earlier *walletformat.Operation) *Operation {
 	operation := &Operation{
-		ID: earlier.ID, Kind: OperationKind(earlier.Kind), ReportState: ReportState(earlier.ReportState),
+		ID: earlier.ID, Kind: OperationKind(earlier.Kind), ResultState: ResultState(earlier.ResultState),
 		Time: convertTime(earlier.Time), ClaimTime: convertTime(earlier.ClaimTime),
 		Key: earlier.Key, RequestDigest: earlier.RequestDigest, Servers: quorum.Set(earlier.Servers),
 		BalanceChange: earlier.BalanceChange, UncertainCount: earlier.UncertainCount,

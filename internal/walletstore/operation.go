@@ -16,7 +16,7 @@ type (
 	OperationKind = operation.Kind
 	OperationCoin = operation.Coin
 	CoinStatus    = operation.Status
-	ReportState   = operation.ReportState
+	ResultState   = operation.ResultState
 )
 
 // The values of OperationKind.
@@ -42,13 +42,13 @@ const (
 	statusLimit   = operation.StatusLimit
 )
 
-// The values of ReportState.
+// The values of ResultState.
 const (
-	ReportNotDue     = operation.ReportNotDue
-	ReportDue        = operation.ReportDue
+	ResultNotDue     = operation.ResultNotDue
+	ResultDue        = operation.ResultDue
 	DeliveryDue      = operation.DeliveryDue
 	ResumeDue        = operation.ResumeDue
-	reportStateLimit = operation.ReportStateLimit
+	resultStateLimit = operation.ResultStateLimit
 )
 
 // TemporaryKeyPrefix starts the idempotency keys that [Store.ListTemporaryOperations] finds.
@@ -82,10 +82,10 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	if operation.UncertainCount > 0 {
 		kindByte |= hasUncertainCountFlag
 	}
-	if operation.ReportState == ReportNotDue {
+	if operation.ResultState == ResultNotDue {
 		buffer = append(buffer, kindByte)
 	} else {
-		buffer = append(buffer, kindByte|hasReportStateFlag, byte(operation.ReportState))
+		buffer = append(buffer, kindByte|hasResultStateFlag, byte(operation.ResultState))
 	}
 	buffer = binary.AppendUvarint(buffer, operation.ID)
 	buffer = appendTime(buffer, operation.Time)
@@ -148,14 +148,14 @@ func (d *decoder) readOperationHead(kind OperationKind) *Operation {
 }
 
 func (d *decoder) readOperation() *Operation {
-	kindByte, state := d.readByte(), ReportNotDue
-	if kindByte&hasReportStateFlag != 0 {
-		state = ReportState(d.readByte())
-		d.require(state < reportStateLimit)
+	kindByte, state := d.readByte(), ResultNotDue
+	if kindByte&hasResultStateFlag != 0 {
+		state = ResultState(d.readByte())
+		d.require(state < resultStateLimit)
 	}
-	const flags = hasReportStateFlag | hasUncertainCountFlag | hasRestoreIDFlag | hasExtensionFlag
+	const flags = hasResultStateFlag | hasUncertainCountFlag | hasRestoreIDFlag | hasExtensionFlag
 	operation := d.readOperationHead(OperationKind(kindByte &^ flags))
-	operation.ReportState, operation.ClaimTime, operation.BalanceChange = state, d.readTime(), int(d.readUint64())
+	operation.ResultState, operation.ClaimTime, operation.BalanceChange = state, d.readTime(), int(d.readUint64())
 	if kindByte&hasUncertainCountFlag != 0 {
 		operation.UncertainCount = int(d.readUint64())
 	}

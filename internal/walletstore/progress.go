@@ -23,7 +23,7 @@ func (t transaction) updateOperationRows(number walletNumber, operation, previou
 		return t.putOperationRow(number, operation)
 	}
 	key := buildRowKey(number, tableProgress, operation.ID)
-	if !mayHaveProgress(operation) || operation.Key != previous.Key || operation.ReportState != previous.ReportState ||
+	if !mayHaveProgress(operation) || operation.Key != previous.Key || operation.ResultState != previous.ResultState ||
 		!slices.Equal(operation.RequestDigest, previous.RequestDigest) {
 		if err := t.rows.Delete(key); err != nil {
 			return err

@@ -210,7 +210,7 @@ func (t transaction) beginRestore(number walletNumber, gap Gap) error {
 	if err != nil {
 		return err
 	}
-	entries, err := t.leaveReportsToLostCommits(number, &h)
+	entries, err := t.leaveResultsToLostCommits(number, &h)
 	if err != nil {
 		return err
 	}

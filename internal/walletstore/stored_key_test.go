@@ -184,7 +184,7 @@ func TestReplacedWalletWithADamagedUnreportedOperationGetsARestore(t *testing.T)
 			return err
 		})
 	}
-	stores[0].AddOperation(Operation{Kind: KindMint, ReportState: ReportDue}, []OperationCoin{{Version: buildVersion(1, 1), Status: StatusSaved}})
+	stores[0].AddOperation(Operation{Kind: KindMint, ResultState: ResultDue}, []OperationCoin{{Version: buildVersion(1, 1), Status: StatusSaved}})
 	requireSuccess(t, stores[0].Sync(), damageRows(buildRowKey(0, tableOperation, stores[0].syncedID.Load())))
 	if _, err := stores[0].ListUnreportedOperations(); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("error %v, expected ErrCorrupt", err)

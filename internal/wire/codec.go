@@ -54,6 +54,16 @@ func (c *codec) codeBytes(field []byte) {
 	}
 }
 
+// readByte decodes one byte.
+func (c *codec) readByte() (value byte) {
+	if len(c.data) == 0 {
+		c.fail()
+		return 0
+	}
+	value, c.data = c.data[0], c.data[1:]
+	return value
+}
+
 // codeFlags codes up to eight booleans as one byte. Decoding ignores the other bits.
 func (c *codec) codeFlags(flags ...*bool) {
 	var packed [1]byte

@@ -265,3 +265,34 @@ func (f format) fuzzParser(fuzzer *testing.F) {
 func FuzzParseRequest(f *testing.F)     { requestFormat.fuzzParser(f) }
 func FuzzParseReply(f *testing.F)       { replyFormat.fuzzParser(f) }
 func FuzzParsePeerMessage(f *testing.F) { peerFormat.fuzzParser(f) }
+
+// A server parses all requests of a batch, also malformed ones, into one Request with one RequestParser.
+func FuzzReusedParserKeepsNothingOfAnEarlierRequest(f *testing.F) {
+	for _, earlier := range requestFormat.examples {
+		for _, later := range requestFormat.examples {
+			f.Add(requestFormat.encode(earlier), requestFormat.encode(later))
+		}
+	}
+	f.Fuzz(func(t *testing.T, earlier, later []byte) {
+		var parser RequestParser
+		var actual Request
+		_ = parser.ParseInto(&actual, earlier)
+		input := bytes.Clone(later)
+		err := parser.ParseInto(&actual, input)
+		clear(input)
+		expected, expectedErr := new(RequestParser).Parse(later)
+		if !errors.Is(err, expectedErr) {
+			t.Fatalf("error = %v, expected %v", err, expectedErr)
+		}
+		// A reused slice is empty instead of nil.
+		for _, request := range []*Request{&actual, &expected} {
+			request.Coins = append([]coin.Version(nil), request.Coins...)
+			request.Ballots = append([]Ballot(nil), request.Ballots...)
+			request.Proofs = append([]Proof(nil), request.Proofs...)
+			request.Tickets = append([]Ticket(nil), request.Tickets...)
+		}
+		if err == nil && !reflect.DeepEqual(actual, expected) {
+			t.Errorf("the reused parser returned %+v, expected %+v", actual, expected)
+		}
+	})
+}

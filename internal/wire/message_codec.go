@@ -26,15 +26,23 @@ type RequestParser struct {
 
 // Parse decodes a Request that shares no memory with data and is valid until the next call, or returns ErrMalformed.
 // If that error is ErrUnknownKind, the Request has its Op.
-func (p *RequestParser) Parse(data []byte) (Request, error) {
-	request := Request{Coins: p.coins, Ballots: p.ballots, Proofs: p.proofs, Tickets: p.tickets}
+func (p *RequestParser) Parse(data []byte) (request Request, err error) {
+	err = p.ParseInto(&request, data)
+	return request, err
+}
+
+// ParseInto is Parse without the copies of request.
+func (p *RequestParser) ParseInto(request *Request, data []byte) error {
+	*request = Request{}
+	request.Coins, request.Ballots, request.Proofs, request.Tickets = p.coins, p.ballots, p.proofs, p.tickets
 	decoder := codec{data: data, decoding: true, paths: p.paths}
 	request.code(&decoder)
-	*p = RequestParser{request.Coins[:0], request.Ballots[:0], request.Proofs[:0], request.Tickets[:0], decoder.paths[:0]}
+	p.coins, p.ballots, p.proofs = request.Coins[:0], request.Ballots[:0], request.Proofs[:0]
+	p.tickets, p.paths = request.Tickets[:0], decoder.paths[:0]
 	if request.Op >= OpCount {
-		return request, ErrUnknownKind
+		return ErrUnknownKind
 	}
-	return request, decoder.finish()
+	return decoder.finish()
 }
 
 // Append appends the encoding of r to buffer.
@@ -42,6 +50,24 @@ func (r *Reply) Append(buffer []byte) []byte {
 	encoder := codec{data: buffer}
 	r.code(&encoder)
 	return encoder.data
+}
+
+// FixReplyEncoder encodes the replies to OpFix with StatusOK that differ only in their Results.
+type FixReplyEncoder struct{ serverState, plaintext []byte }
+
+// Reset takes the other fields from reply.
+func (e *FixReplyEncoder) Reset(reply *Reply) {
+	encoder := codec{data: e.serverState[:0]}
+	reply.codeServerState(&encoder)
+	e.serverState = encoder.data
+}
+
+// Encode returns what Reply.Append does for results. It is valid until the next call.
+func (e *FixReplyEncoder) Encode(results []replica.Result) []byte {
+	encoder := codec{data: append(e.plaintext[:0], byte(OpFix), byte(StatusOK))}
+	encoder.codeResults(&results)
+	e.plaintext = append(encoder.data, e.serverState...)
+	return e.plaintext
 }
 
 // ParseReply decodes a Reply that shares no memory with data, or returns ErrMalformed.
@@ -85,8 +111,8 @@ func (c *codec) codeOptionalPath(path **coin.Path) {
 	c.codePath(*path)
 }
 
-// maxReportSize is the largest encoding of a report.
-const maxReportSize = 1 + 5 + 5 + 2*len(coin.Tag{})
+// maxStatusSize is the largest encoding of a report.
+const maxStatusSize = 1 + 5 + 5 + 2*len(coin.Tag{})
 
 // codePadding extends a message to size bytes. While encoding, it began at index start.
 func (c *codec) codePadding(start, size int) {
@@ -109,7 +135,7 @@ func (r *Request) code(c *codec) {
 		c.codeFlags(&r.Resolve)
 		r.codeCoins(c)
 		if len(r.Coins) <= MaxDatagramReports {
-			c.codePadding(start, len(r.Coins)*maxReportSize/MaxAmplification)
+			c.codePadding(start, len(r.Coins)*maxStatusSize/MaxAmplification)
 		}
 	case OpVote:
 		c.codeFlags(&r.Resolve, &r.IsAdmitted)
@@ -213,19 +239,23 @@ func (r *Request) codeTickets(c *codec) {
 // That takes one byte if no coin is omitted and the expiry is within one unit of the previous one.
 func (c *codec) codeTicketHeader(issuer *coin.ServerIndex, expiry, previousExpiry *uint32, omitted *[]uint16, coinCount int) {
 	const issuerMask, omittedFlag, stepShift, explicitStep = 0x1f, 0x20, 6, 3
-	header := [1]byte{byte(*issuer) | byte(min(*expiry-*previousExpiry+1, explicitStep))<<stepShift}
-	if len(*omitted) > 0 {
-		header[0] |= omittedFlag
-	}
-	c.codeBytes(header[:])
+	var header byte
 	if c.decoding {
-		*issuer, *expiry = coin.ServerIndex(header[0]&issuerMask), *previousExpiry+uint32(header[0]>>stepShift)-1
+		header = c.readByte()
+		*issuer, *expiry = coin.ServerIndex(header&issuerMask), *previousExpiry+uint32(header>>stepShift)-1
 		c.require(*issuer < coin.MaxServers)
+	} else {
+		header = byte(*issuer) | byte(min(*expiry-*previousExpiry+1, explicitStep))<<stepShift
+		if len(*omitted) > 0 {
+			header |= omittedFlag
+		}
+		c.data = append(c.data, header)
 	}
-	if header[0]>>stepShift == explicitStep {
+	if header>>stepShift == explicitStep {
 		codeVarint(c, expiry)
 	}
-	if *previousExpiry = *expiry; header[0]&omittedFlag != 0 {
+	*previousExpiry = *expiry
+	if header&omittedFlag != 0 {
 		c.codeIndexes(omitted, coinCount)
 	}
 }
@@ -242,15 +272,11 @@ func (r *Reply) code(c *codec) {
 	if r.Status != StatusOK {
 		return
 	}
-	codeFixed(c, &r.Epoch, 8)
-	codeVarint(c, &r.Incarnations)
-	codeVarint(c, &r.Stamp)
-	hasFleetSequence := r.FleetSequence != 0
-	c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence, &r.WasSpent, &r.LacksVotes,
-		&r.Load.IsLasting)
-	if hasFleetSequence {
-		codeFixed(c, &r.FleetSequence, 1)
+	// A fix's results come first, so that the replies of one batch end alike. See AppendRelayedAfter.
+	if r.Op == OpFix {
+		c.codeResults(&r.Results)
 	}
+	r.codeServerState(c)
 	switch r.Op {
 	case OpAdmit:
 		c.codeAdmissionDelay(&r.AdmissionDelay)
@@ -277,8 +303,6 @@ func (r *Reply) code(c *codec) {
 			r.Collect = new(CollectReply)
 		}
 		r.Collect.code(c)
-	case OpFix:
-		c.codeResults(&r.Results)
 	case OpScan:
 		if c.decoding {
 			r.Scan = new(ScanReply)
@@ -287,6 +311,18 @@ func (r *Reply) code(c *codec) {
 	case OpFreeIDs:
 		c.codeIDRuns(&r.IDRuns)
 	default:
+	}
+}
+
+func (r *Reply) codeServerState(c *codec) {
+	codeFixed(c, &r.Epoch, 8)
+	codeVarint(c, &r.Incarnations)
+	codeVarint(c, &r.Stamp)
+	hasFleetSequence := r.FleetSequence != 0
+	c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence, &r.WasSpent, &r.LacksVotes,
+		&r.Load.IsLasting)
+	if hasFleetSequence {
+		codeFixed(c, &r.FleetSequence, 1)
 	}
 }
 

@@ -42,7 +42,7 @@ func GetPeerClass(message []byte) PeerClass {
 		}
 	case kindRelayed:
 		if len(message) > 1 {
-			return RelayedKind(message[1]).GetClass()
+			return RelayedKind(message[1] & relayedKindMask).GetClass()
 		}
 	case kindPing:
 		if len(message) > 1 && message[1]&1 == 0 { // The bit is Ping.IsBulk.

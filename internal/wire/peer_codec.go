@@ -174,9 +174,9 @@ func (m *TicketCheck) code(c *codec) {
 	var previous uint64
 	if codeLength(c, &m.Coins, MaxCheckedCoins); !c.decoding {
 		// A target encodes each coin 13 times, so the buffer stays in registers.
-		data := c.data
+		data := slices.Grow(c.data, 3*len(m.Coins)+1)
 		for _, version := range m.Coins {
-			data, previous = binary.AppendUvarint(data, GetCheckOrder(version)-previous), GetCheckOrder(version)
+			data, previous = appendGap(data, GetCheckOrder(version)-previous), GetCheckOrder(version)
 		}
 		c.data = data
 		return
@@ -187,6 +187,16 @@ func (m *TicketCheck) code(c *codec) {
 		previous += difference
 		m.Coins[index] = coin.Version{Coin: coin.ID(previous), Generation: coin.Generation(previous >> 32)}
 	}
+}
+
+// appendGap is binary.AppendUvarint. A storm's gaps take two or three bytes at random, so it does not branch on that.
+func appendGap(data []byte, gap uint64) []byte {
+	if gap < 1<<7 || gap >= 1<<21 {
+		return binary.AppendUvarint(data, gap)
+	}
+	thirdByteCount := (1<<14 - 1 - gap) >> 63
+	data = append(data, byte(gap)|0x80, byte(gap>>7)&0x7f|byte(thirdByteCount<<7), byte(gap>>14))
+	return data[:len(data)-1+int(thirdByteCount)]
 }
 
 func (m *TicketCheckReply) code(c *codec) {

@@ -3,6 +3,7 @@ package workqueue
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestTasksRunInOrderOnAtMostTheWorkerLimit(t *testing.T) {
@@ -33,5 +34,25 @@ func TestTaskPushedByATaskRunsAfterIt(t *testing.T) {
 	})
 	if !slices.Equal(order, []string{"outer", "inner"}) {
 		t.Errorf("order = %v, expected the outer task first", order)
+	}
+}
+
+func TestProbeMeasuresTheWaitOfAQueue(t *testing.T) {
+	var runWorker func()
+	var now time.Duration
+	var probe Probe
+	queue := New(func(run func()) { runWorker = run }, 1)
+	measureAt := func(at time.Duration) time.Duration {
+		now = at
+		return probe.MeasureDelay(queue, func() time.Duration { return now })
+	}
+	delays := []time.Duration{measureAt(10), measureAt(40)}
+	now = 60
+	runWorker()
+	delays = append(delays, measureAt(70))
+	runWorker()
+	delays = append(delays, measureAt(80))
+	if expected := []time.Duration{0, 30, 50, 0}; !slices.Equal(delays, expected) {
+		t.Errorf("delays = %v, expected %v", delays, expected)
 	}
 }

@@ -17,3 +17,5 @@ I read the server's other queues. Reply groups, stalls, the journal's list, seal
 
 **Tests.** `TestRemovedGrantsDoNotAccumulateBehindAWaitingOne`, `TestAnsweredMessagesDoNotAccumulateWithoutPopDue` and `TestFixesThatAwaitSubmitCountAsPending`.
 The first one initially passed without the fix, and I blamed a stale counter. It had run no tick, so the target was still open and no grant waited.
+
+**Limit of the script.** Since the gateway queues each subscription once, it also passes without the compaction. It shows only that memory stays bounded under its flood.

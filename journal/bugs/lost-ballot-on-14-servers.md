@@ -26,3 +26,20 @@ servers have answered. A lying server can cause two early passes. The last stall
 | The 14th server completes 13 votes without a ballot in round 0 | It would save the second pass, but changes a voting rule, and fractures the coin. Not built. |
 
 **Test.** `TestLostBallotCostsAPaymentOnFourteenServersOneMorePass` has a p98 of 409 ms without the change, and fails.
+
+## At a high rate of payments
+
+The workload's p99 later rose to 2.3 s, and the test above did not notice: it pays 125 times a second, and reads the p98.
+From 300 ballots a second, a server first awaits the certificates, so its reply that votes are lacking came after 490 ms. The wallet took that delay for a queue.
+It waited for its timeouts and asked for an admission before its second pass. Such a reply now counts as prompt, unless the fleet needs admissions.
+
+| Measure | Before | After |
+|---|---|---|
+| Payments over 1 s in virtual time, of about 1,470 | 16 | 2 |
+| p99 of `settle-partition` on real processes, on 14 to 16 cores, ms | 2,323 at 242af0de; 2,279 | 768, in one run |
+
+That is still above the 480 ms of the first locks, by the wait for the certificates. `TestLostBallotOnFourteenBusyServersCostsNoTimeout` fails without the change.
+`TestPaymentsAwaitNoSlowDiskThatAQuorumCanSpare` had proved its fault by one slow payment, which the change removed. It now requires the locks that the slow disks cause.
+
+Another model checked both. Thirty new virtual workloads passed before and after; four settled sooner and two later, by up to 0.7 s.
+On 14 servers with 2% loss and a light overload, the queues dropped up to 2.7 times as many packets, and the fleet settled sooner. The new assertion notices the same weak faults as the old one, and now also a run without votes.

@@ -14,4 +14,4 @@ The removal of a leaked key's snapshots was found by reading. `TestRunbookSyncsK
 **Cost.** None.
 
 **Test.** `TestRunbookSyncsEveryInstalledFile`. The script needs a loop device, so CI leaves it out.
-`upgrade-from-first-release-stops` installs no binary or unit, so it now has a stand-in for `sync` too.
+`upgrade-from-v0.1.0-stops` installs no binary or unit, so it now has a stand-in for `sync` too.

@@ -21,4 +21,5 @@ Case: `short-calls-blame-slow-network`. A tester, which is a model, found this r
 In an outage, each of 100 clients' calls of 400 ms sent its own probe, which lasts 2 s. Most replies then blamed a slow network, and the daemon's memory tripled.
 A short call now sends none if the host has sent one since that call began, so a host sends at most about 10 a second. `TestOverlappingShortCallsShareOneProbe` checks that rule, and the script, which depends on load and is left out of CI, the effect.
 
-A call above 2 s still has its own probe. The tester saw the same message once with 500 clients and 2.5 s, before either change.
+Calls above 2 s kept their own probes. With 500 clients and 2.5 s, `long-calls-blame-slow-network` got that message in 3,000 and 2,999 of 3,000 errors.
+They now share probes by the same rule, and the script passed both of its runs. `TestLongCallsShareAProbeOnlyIfTheyEndTogether` checks that in virtual time.

@@ -20,6 +20,6 @@ Long passes from the second on failed the trace `wallet_keeps_rolled_back_round`
 
 **Cost.** Without a quorum, such a transfer keeps its slot of the payment window for a minute instead of 4 s, [unless it goes by TCP](stalled-large-payments-block-small-ones.md), and repeats its ballots to the servers that answer only that often. A request that a needed live server drops is repeated later, after up to a minute.
 
-**Limits,** by reading. A payment by datagrams still ignores replies after 8 s if fewer than 3 servers are faster, and does not retransmit less often to a slow server. While a server that could replace a slow one answers that it recovers, a pass does not wait.
+**Limits.** A payment by datagrams [still ignores very late replies](../open-bugs.md#delays-and-misleading-results) if only one or two servers are faster. By reading, it does not retransmit less often to a slow server. While a server that could replace a slow one answers that it recovers, a pass does not wait.
 
 **Tests.** `TestLargePaymentEndsOnSlowServersThatTheQuorumNeeds` fails without the first change, and `TestPaymentAcceptsLateRepliesThatTheQuorumNeeds` for 1 coin without the second.

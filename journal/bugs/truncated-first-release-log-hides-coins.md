@@ -1,6 +1,6 @@
 # A converted wallet of the first release could lack coins silently
 
-Cases: `truncated-first-release-log-hides-coins`, `upgrade-forgets-interrupted-restore`. Found by independent testers, which are models; the first was on record as inferred.
+Cases: `truncated-v0.1.0-log-hides-coins`, `upgrade-forgets-interrupted-restore`. Found by independent testers, which are models; the first was on record as inferred.
 
 **Symptom.** `resume` exited 0 with coins missing, after the end of `wallet.log` read as zeros from a batch boundary, or after a restore of that release was interrupted.
 

@@ -1,4 +1,4 @@
-# upgrade-snapshot-loses-payments, upgrade-from-first-release-stops, first-release-refuses-way-back
+# upgrade-snapshot-loses-payments, upgrade-from-v0.1.0-stops, v0.1.0-refuses-way-back
 
 **Found by** two testers, both models, at 23ae138.
 

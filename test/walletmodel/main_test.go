@@ -3,6 +3,7 @@
 package walletmodel_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -18,6 +19,7 @@ import (
 	"example.com/lodestone/internal/cli/servercmd"
 	"example.com/lodestone/internal/cli/walletcmd"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/wallet"
 )
 
 var (
@@ -76,4 +78,11 @@ func TestAnswersMatchTheModel(t *testing.T) {
 			t.Logf("%d payments, %d attempts, interruptions by kind %v, %d restores", len(s.payments), s.attemptCount, s.interruptionCounts, s.restoreCount)
 		})
 	}
+}
+
+// createBackup returns the text that w.WriteBackup writes.
+func createBackup(w *wallet.Wallet, options wallet.BackupOptions) []byte {
+	var text bytes.Buffer
+	must(0, w.WriteBackup(context.Background(), &text, options))
+	return text.Bytes()
 }

@@ -172,7 +172,7 @@ func (s *scenario) runStep(isFirst bool) {
 		s.useWallet(s.finishInBackground)
 	case choice == 3:
 		s.log = append(s.log, "backup")
-		s.useWallet(func(w *wallet.Wallet) { s.backup = must(w.Backup(wallet.BackupOptions{})) })
+		s.useWallet(func(w *wallet.Wallet) { s.backup = createBackup(w, wallet.BackupOptions{}) })
 	case choice <= 5 && isLibrary && s.request.kind == wallet.KindReceive:
 		s.runConcurrentCalls()
 	default:

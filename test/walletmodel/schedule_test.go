@@ -85,7 +85,7 @@ func (s *schedule) runPayment() {
 	var backup []byte
 	for step := range stepCount {
 		if restoreStep < stepCount && step == 0 {
-			s.useWallet(restoredIndex, func(w *wallet.Wallet) { backup = must(w.Backup(wallet.BackupOptions{})) })
+			s.useWallet(restoredIndex, func(w *wallet.Wallet) { backup = createBackup(w, wallet.BackupOptions{}) })
 		}
 		if step == 0 || s.random.IntN(2) == 0 {
 			s.attemptRequest(m, s.addRandomRequest(m), s.drawFault())

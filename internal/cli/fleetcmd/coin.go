@@ -37,24 +37,24 @@ to tell; 1 no fleet file; 2 usage; 7 invalid fleet file.`,
 			if err != nil {
 				return err
 			}
-			report := monitor.FetchCoinReport(command.Context(), description, coin.ID(id), flags.timeout)
+			status := monitor.FetchCoinStatus(command.Context(), description, coin.ID(id), flags.timeout)
 			if err := command.Context().Err(); err != nil {
 				return err
 			}
-			if report.Condition == monitor.CoinUnknown {
+			if status.Condition == monitor.CoinUnknown {
 				err = cli.WithExitCode(cli.ExitNoQuorum, fmt.Errorf("no quorum: too few servers answered to name the owner of coin %d", id))
 			}
-			return cmp.Or(cli.PrintResult(command, report, func(text *bytes.Buffer) { writeCoinReport(text, report) }), err)
+			return cmp.Or(cli.PrintResult(command, status, func(text *bytes.Buffer) { writeCoinStatus(text, status) }), err)
 		},
 	}
 	flags.addFlags(command)
 	return command
 }
 
-func writeCoinReport(text *bytes.Buffer, report *monitor.CoinReport) {
+func writeCoinStatus(text *bytes.Buffer, status *monitor.CoinStatus) {
 	table, answers := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0), map[bool]string{false: "no", true: "yes"}
 	fmt.Fprintln(table, "SERVER\tGENERATION\tOWNER\tAN\tROUND\tVOTE\tFENCED\tSTATE")
-	for _, server := range report.Servers {
+	for _, server := range status.Servers {
 		if server.CoinState == nil {
 			fmt.Fprintf(table, "%d\t-\t-\t-\t-\t-\t-\t%s\n", server.Server, cmp.Or(server.Error, string(server.State)))
 			continue
@@ -63,8 +63,8 @@ func writeCoinReport(text *bytes.Buffer, report *monitor.CoinReport) {
 			answers[server.HasAN], server.Round, abbreviateTag(server.VoteTag), answers[server.IsFenced], server.State)
 	}
 	_ = table.Flush() // A bytes.Buffer accepts every write.
-	fmt.Fprintf(text, "Coin %d: %s\n", report.Coin, report.Condition)
-	for _, finding := range report.Explanation {
+	fmt.Fprintf(text, "Coin %d: %s\n", status.Coin, status.Condition)
+	for _, finding := range status.Explanation {
 		fmt.Fprintln(text, finding)
 	}
 }

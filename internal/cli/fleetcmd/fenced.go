@@ -29,20 +29,20 @@ Exit codes: 0 all 25 servers answered; 5 from 14 to 24 did; 3 fewer did;
 			if err != nil {
 				return err
 			}
-			report := monitor.FetchFencedReport(command.Context(), description, int(limit), flags.timeout)
+			status := monitor.FetchFencedStatus(command.Context(), description, int(limit), flags.timeout)
 			if err := command.Context().Err(); err != nil {
 				return err
 			}
-			err = cli.PrintResult(command, report, func(text *bytes.Buffer) {
-				for _, fenced := range report.Coins {
+			err = cli.PrintResult(command, status, func(text *bytes.Buffer) {
+				for _, fenced := range status.Coins {
 					fmt.Fprintf(text, "%d on servers %v\n", fenced.Coin, fenced.Servers)
 				}
-				fmt.Fprintf(text, "Listed %d of %d fenced coins\n", len(report.Coins), report.FencedCoins)
-				if len(report.MissingServers) > 0 {
-					fmt.Fprintf(text, "The coins of servers %v are unknown\n", report.MissingServers)
+				fmt.Fprintf(text, "Listed %d of %d fenced coins\n", len(status.Coins), status.FencedCoins)
+				if len(status.MissingServers) > 0 {
+					fmt.Fprintf(text, "The coins of servers %v are unknown\n", status.MissingServers)
 				}
 			})
-			return cmp.Or(err, checkServingCount(description.Size(), len(description.Servers)-len(report.MissingServers)))
+			return cmp.Or(err, checkServingCount(description.Size(), len(description.Servers)-len(status.MissingServers)))
 		},
 	}
 	flags.addFlags(command)

@@ -4,12 +4,9 @@ package fleetcmd_test
 
 import (
 	"context"
-	"errors"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"strconv"
 	"syscall"
 	"testing"
 
@@ -20,6 +17,7 @@ import (
 	"example.com/lodestone/internal/cli/relaycmd"
 	"example.com/lodestone/internal/cli/servercmd"
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/testenv/fleetscript"
 )
 
 func TestMain(m *testing.M) {
@@ -42,16 +40,8 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			// "exits CODE ARGUMENTS..." runs lodestone and requires that exit code.
 			"exits": func(script *testscript.TestScript, _ bool, arguments []string) {
-				actual := 0
-				err := script.Exec("lodestone", arguments[1:]...)
-				if exitError, ok := errors.AsType[*exec.ExitError](err); ok {
-					actual, err = exitError.ExitCode(), nil
-				}
-				if err != nil || strconv.Itoa(actual) != arguments[0] {
-					script.Fatalf("exit code %d with error %v, expected %s", actual, err, arguments[0])
-				}
+				fleetscript.RequireExitCode(script, arguments)
 			},
 		},
 	})

@@ -74,11 +74,11 @@ one is behind, duplicated or unreachable at its address; 3 fewer than 14 serve;
 			if isWatching {
 				return watchFleet(command, description, flags.timeout)
 			}
-			report := sampleFleet(command.Context(), description, flags.timeout)
+			status := sampleFleet(command.Context(), description, flags.timeout)
 			if err := command.Context().Err(); err != nil {
 				return err
 			}
-			return cmp.Or(cli.PrintResult(command, report, func(text *bytes.Buffer) { writeReport(text, report) }), checkHealth(report))
+			return cmp.Or(cli.PrintResult(command, status, func(text *bytes.Buffer) { writeStatus(text, status) }), checkHealth(status))
 		},
 	}
 	flags.addFlags(command)
@@ -86,12 +86,12 @@ one is behind, duplicated or unreachable at its address; 3 fewer than 14 serve;
 	return command
 }
 
-// sampleFleet returns a report of the fleet. If all servers serve, it first waits for those that are behind.
-func sampleFleet(ctx context.Context, description *fleet.Fleet, timeout time.Duration) *monitor.FleetReport {
+// sampleFleet returns a status of the fleet. If all servers serve, it first waits for those that are behind.
+func sampleFleet(ctx context.Context, description *fleet.Fleet, timeout time.Duration) *monitor.FleetStatus {
 	for deadline := time.Now().Add(monitor.ReturnDuration + watchInterval); ; time.Sleep(watchInterval / 4) {
-		report := new(monitor.Sampler).Sample(ctx, description, timeout)
-		if report.ServingCount < len(report.Servers) || len(report.ListServersBehind()) == 0 || time.Now().After(deadline) {
-			return report
+		status := new(monitor.Sampler).Sample(ctx, description, timeout)
+		if status.ServingCount < len(status.Servers) || len(status.ListServersBehind()) == 0 || time.Now().After(deadline) {
+			return status
 		}
 	}
 }
@@ -106,14 +106,14 @@ func checkServingCount(size quorum.Size, servingCount int) error {
 	return nil
 }
 
-func checkHealth(report *monitor.FleetReport) error {
-	if err := checkServingCount(quorum.Size(len(report.Servers)), report.ServingCount); err != nil {
+func checkHealth(status *monitor.FleetStatus) error {
+	if err := checkServingCount(quorum.Size(len(status.Servers)), status.ServingCount); err != nil {
 		return err
 	}
-	if len(report.ListServersBehind()) > 0 {
-		return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: servers %v lack transfers that their peers have", report.ListServersBehind()))
+	if len(status.ListServersBehind()) > 0 {
+		return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: servers %v lack transfers that their peers have", status.ListServersBehind()))
 	}
-	for _, server := range report.Servers {
+	for _, server := range status.Servers {
 		if server.AddressError != "" || len(server.DuplicateHosts) > 0 {
 			return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: server %d is duplicated or unreachable at its published address", server.Server))
 		}
@@ -125,15 +125,15 @@ func watchFleet(command *cobra.Command, description *fleet.Fleet, timeout time.D
 	ctx := command.Context()
 	var sampler monitor.Sampler
 	for ticks := time.Tick(watchInterval); ; {
-		report := sampler.Sample(ctx, description, timeout)
+		status := sampler.Sample(ctx, description, timeout)
 		if ctx.Err() != nil {
 			return nil
 		}
-		err := cli.PrintResult(command, report, func(text *bytes.Buffer) {
+		err := cli.PrintResult(command, status, func(text *bytes.Buffer) {
 			if cli.IsTerminal(command.OutOrStdout()) {
 				text.WriteString(clearScreen)
 			}
-			writeReport(text, report)
+			writeStatus(text, status)
 		})
 		if err != nil {
 			return err
@@ -145,11 +145,11 @@ func watchFleet(command *cobra.Command, description *fleet.Fleet, timeout time.D
 	}
 }
 
-// writeReport puts the summary last, where it stays visible in a short terminal.
-func writeReport(text *bytes.Buffer, report *monitor.FleetReport) {
+// writeStatus puts the summary last, where it stays visible in a short terminal.
+func writeStatus(text *bytes.Buffer, status *monitor.FleetStatus) {
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SERVER\tADDRESS\tSTATE\tCOINS\tFRACTURED\tFENCED\tPEERS\tUPTIME")
-	for _, server := range report.Servers {
+	for _, server := range status.Servers {
 		state := string(server.State)
 		if server.State == monitor.StateCatchUp {
 			state += fmt.Sprintf(" %d%%", int(100*server.CatchUpProgress))
@@ -162,25 +162,25 @@ func writeReport(text *bytes.Buffer, report *monitor.FleetReport) {
 			server.Coins, server.FracturedCoins, server.FencedCoins, server.LivePeers, roundSeconds(server.UptimeSeconds))
 	}
 	_ = table.Flush() // A bytes.Buffer accepts every write.
-	writeRelays(text, report)
-	for _, problem := range report.Problems {
+	writeRelays(text, status)
+	for _, problem := range status.Problems {
 		fmt.Fprintln(text, problem.Text)
 	}
 	bound := ""
-	if !report.IsComplete {
+	if !status.IsComplete {
 		bound = "at least "
 	}
-	fmt.Fprintf(text, "%d of %d serving; %s%d fractured, %d fenced", report.ServingCount, len(report.Servers), bound, report.FracturedCoins, report.FencedCoins)
-	if report.HealRate > 0 {
-		fmt.Fprintf(text, "; healing %.0f/s", report.HealRate)
+	fmt.Fprintf(text, "%d of %d serving; %s%d fractured, %d fenced", status.ServingCount, len(status.Servers), bound, status.FracturedCoins, status.FencedCoins)
+	if status.HealRate > 0 {
+		fmt.Fprintf(text, "; healing %.0f/s", status.HealRate)
 	}
 	text.WriteString("\n")
 }
 
 // writeRelays writes nothing for a fleet without separate relays.
-func writeRelays(text *bytes.Buffer, report *monitor.FleetReport) {
+func writeRelays(text *bytes.Buffer, status *monitor.FleetStatus) {
 	table, header := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0), "SERVER\tRELAY\tSTATE\tSUBSCRIBERS\tLINKS\tEXPIRY\n"
-	for _, server := range report.Servers {
+	for _, server := range status.Servers {
 		for _, relay := range server.Relays {
 			state := "not ready"
 			if relay.IsReady {

@@ -23,10 +23,14 @@ type Check struct {
 	// hasMemo reports whether memo is the stored one of statuses[index].
 	hasMemo func(index int, memo coin.Memo) bool
 	// Servers shrinks as servers fail to answer, so that each costs one timeout.
-	Servers quorum.Set
-	Via     rpc.Path
+	// Those in dropped are asked again by a batch that would otherwise lack a quorum.
+	Servers, dropped quorum.Set
+	Via              rpc.Path
 	// TrustsMemos identifies a held coin's record by its stored memo where the servers agree, without deriving the root.
 	TrustsMemos bool
+	// DelaysRepairs ends a batch at a timeout if it has a quorum, or a server has said that it does not serve.
+	// Otherwise one lost reply would hold the repairs on all servers, with doubling timeouts in the second case.
+	DelaysRepairs bool
 	// LateBudget is nil for a background check, which does not wait for a late server beyond its grace period.
 	LateBudget *LateBudget
 	// OnLaterOwner, which may be nil, receives the later records and votes that the servers show of each spent or undecided coin.
@@ -113,11 +117,23 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			k.startBatches()
 		}
 	}
+	if k.DelaysRepairs {
+		e.EndsAtTimeout = func() bool {
+			return set.Answered.Len() >= c.Engine.Size.Quorum() || e.Replied != set.Answered
+		}
+	}
 	e.OnEnd = func() {
 		e.Close()
 		wait.stop()
 		k.batches.open = slices.DeleteFunc(k.batches.open, func(other *batch) bool { return other == b })
 		if mayRepeat && k.Servers != 0 && quorum.FindLargestEpoch(set.Answered, &set.Epochs) != set.Answered && !k.isStopped() {
+			k.runBatch(start, statuses, false)
+			return
+		}
+		quorumSize := c.Engine.Size.Quorum()
+		hasLostQuorum := set.Answered.Len() < quorumSize && k.Servers.Len() >= quorumSize
+		if mayRepeat && hasLostQuorum && k.dropped&^wait.asked != 0 && !k.isStopped() {
+			k.Servers |= k.dropped
 			k.runBatch(start, statuses, false)
 			return
 		}
@@ -127,7 +143,7 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 		for server := range set.Answered.Members() {
 			k.reportLaterOwners(statuses, replies[server].Reports)
 		}
-		k.Servers &= set.Answered
+		k.Servers, k.dropped = k.Servers&set.Answered, k.dropped|k.Servers&^set.Answered
 		k.Advance()
 	}
 	for server := range k.Servers.Members() {

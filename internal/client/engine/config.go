@@ -5,49 +5,49 @@ import (
 	"net/netip"
 	"time"
 
-	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/capacity"
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
 )
 
-// HostTimer is a pending call of Host.AfterFunc. *time.Timer implements it.
-type HostTimer interface{ Stop() bool }
+// DriverTimer is a pending call of Driver.AfterFunc. *time.Timer implements it.
+type DriverTimer interface{ Stop() bool }
 
-// Host connects a Client to its clock, network and disk. The Client calls it
+// Driver connects a Client to its clock, network and disk. The Client calls it
 // under its lock, so no method may block or call back before it returns.
-type Host interface {
+type Driver interface {
 	// Now returns a monotonic time.
 	Now() time.Duration
 	// AfterFunc calls callback after delay.
-	AfterFunc(delay time.Duration, callback func()) HostTimer
+	AfterFunc(delay time.Duration, callback func()) DriverTimer
 	// Send sends packet to server, over TCP if useStream and over UDP otherwise.
-	// The host owns packet afterwards, may lose it, and passes each envelope of
+	// The driver owns packet afterwards, may lose it, and passes each envelope of
 	// a reply to Client.HandleEnvelope.
 	Send(server coin.ServerIndex, packet []byte, useStream bool)
 	// Append writes entries atomically, after all earlier ones, and calls done
 	// once they are synced or have failed. If done is nil, the entries are hints
-	// that may wait for a later sync. The host owns entries afterwards.
+	// that may wait for a later sync. The driver owns entries afterwards.
 	Append(entries []ledger.Entry, done func(error))
 }
 
-// RelayHost is a Host that can reach separate relays. A wallet on another Host accepts no referral.
-type RelayHost interface {
-	// SendToRelay is Host.Send for a datagram to the relay of server at address.
+// RelayDriver is a Driver that can reach separate relays. A wallet on another Driver accepts no referral.
+type RelayDriver interface {
+	// SendToRelay is Driver.Send for a datagram to the relay of server at address.
 	SendToRelay(server coin.ServerIndex, address netip.AddrPort, packet []byte)
 }
 
 // Config describes one run of one wallet.
 type Config struct {
-	Fleet *Fleet
-	Seed  coin.Seed
-	Host  Host
+	Fleet  *Fleet
+	Seed   coin.Seed
+	Driver Driver
 	// ID is the wire.Envelope.Client of this wallet's frames.
 	ID uint32
 	// DisablePollSpread sends the first poll at once, which suits a wallet that does not start together with others.
 	DisablePollSpread bool
-	// SharesDatagrams means that the Host merges the packets of many wallets, so that a relay would only add work to their checks.
+	// SharesDatagrams means that the Driver merges the packets of many wallets, so that a relay would only add work to their checks.
 	// Their requests without a key coin also share Fleet.GetSharedBinding.
 	SharesDatagrams bool
 	// IsHost means that the Engine is that of a group.Group, which has no key coin and uses TCP.
@@ -61,11 +61,8 @@ type Config struct {
 	// GetSlowStreams, if not nil, returns the servers whose silence a slow TCP transfer explains.
 	// While it does, no request to them is retransmitted and no operation times out. It must not block.
 	GetSlowStreams func() quorum.Set
-	// HasDuplicated, if not nil, reports whether Host has sent a packet to server more than once since
-	// that value of Host.Now. It must not block.
-	HasDuplicated func(server coin.ServerIndex, since time.Duration) bool
 	// Limiter, which may be nil, bounds the work of all Clients that share it.
-	Limiter *admission.Limiter
+	Limiter *capacity.Limiter
 	// Observer may be nil.
 	Observer Observer
 }
@@ -76,7 +73,7 @@ type Observer interface {
 	// ObserveRequest runs for each transmission of request, retransmissions included.
 	ObserveRequest(server coin.ServerIndex, request *wire.Request)
 	// ObserveReply runs for the first authenticated reply to request, and for
-	// each pushed notice. sentAt is Host.Now of the first transmission.
+	// each pushed notice. sentAt is Driver.Now of the first transmission.
 	ObserveReply(server coin.ServerIndex, request *wire.Request, reply *wire.Reply, sentAt time.Duration)
 	// ObserveTickets runs when the wallet has opened tickets over coins for target, which it first requested at requestedAt.
 	ObserveTickets(target coin.ServerIndex, coins []coin.Version, epoch quorum.Epoch, tickets []wire.Ticket, requestedAt time.Duration)

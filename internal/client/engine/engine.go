@@ -1,4 +1,4 @@
-// Package engine is the runtime that the components of one wallet share: the lock, the Host's timers and
+// Package engine is the runtime that the components of one wallet share: the lock, the Driver's timers and
 // randomness, the operations that have not reported, and the ledger, whose changes it stores.
 package engine
 
@@ -106,8 +106,8 @@ func (e *Engine) ForEach(count int, task func(index int)) {
 	}
 }
 
-// Now returns the time of the Host.
-func (e *Engine) Now() time.Duration { return e.Config.Host.Now() }
+// Now returns the time of the Driver.
+func (e *Engine) Now() time.Duration { return e.Config.Driver.Now() }
 
 // Commit applies entries and stores them. If then is not nil, it runs under the
 // lock once they are synced. A storage failure closes the Engine.
@@ -135,9 +135,9 @@ func (e *Engine) Commit(entries []ledger.Entry, then func()) {
 		then()
 	case len(entries) == 0:
 	case then == nil:
-		e.Config.Host.Append(entries, nil)
+		e.Config.Driver.Append(entries, nil)
 	default:
-		e.Config.Host.Append(entries, func(err error) {
+		e.Config.Driver.Append(entries, func(err error) {
 			e.Lock()
 			defer e.Unlock()
 			if err != nil {

@@ -4,7 +4,7 @@ import "example.com/lodestone/internal/client/ledger"
 
 // GapObserver is an Observer that also learns of each gap that the wallet notices by itself.
 type GapObserver interface {
-	// ObserveGap runs under the Client's lock. The wallet then has an unfinished restore, which its host must finish.
+	// ObserveGap runs under the Client's lock. The wallet then has an unfinished restore, which its driver must finish.
 	ObserveGap()
 }
 

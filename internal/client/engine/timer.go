@@ -4,18 +4,18 @@ import (
 	"time"
 )
 
-// Timer is a Host timer whose callback runs under the lock, and never after Stop or Close.
+// Timer is a Driver timer whose callback runs under the lock, and never after Stop or Close.
 type Timer struct {
 	// DueAt is the time of the callback.
 	DueAt     time.Duration
-	handle    HostTimer
+	handle    DriverTimer
 	isStopped bool
 }
 
 // StartTimer calls callback after delay.
 func (e *Engine) StartTimer(delay time.Duration, callback func()) *Timer {
 	t := &Timer{DueAt: e.Now() + delay}
-	t.handle = e.Config.Host.AfterFunc(delay, func() {
+	t.handle = e.Config.Driver.AfterFunc(delay, func() {
 		e.Lock()
 		defer e.Unlock()
 		if !t.isStopped && e.closeError == nil {
@@ -39,7 +39,7 @@ func (t *Timer) Stop() {
 
 // RunUnlocked calls work soon, outside the lock, and afterwards then, under the lock and unless e has closed.
 func (e *Engine) RunUnlocked(work, then func()) {
-	e.Config.Host.AfterFunc(0, func() {
+	e.Config.Driver.AfterFunc(0, func() {
 		work()
 		e.Lock()
 		defer e.Unlock()

@@ -29,16 +29,16 @@ const storageRetryDelay = time.Second
 
 var errClosed = errors.New("the host is closed")
 
-// Network is engine.Host without Append. Its AfterFunc should give each callback a goroutine, since some take long.
+// Network is engine.Driver without Append. Its AfterFunc should give each callback a goroutine, since some take long.
 type Network interface {
 	Now() time.Duration
-	AfterFunc(delay time.Duration, callback func()) engine.HostTimer
+	AfterFunc(delay time.Duration, callback func()) engine.DriverTimer
 	Send(server coin.ServerIndex, packet []byte, useStream bool)
 }
 
 // Config describes one run of a Group.
 type Config struct {
-	// Client configures its requests. Its Seed and Host are ignored.
+	// Client configures its requests. Its Seed and Driver are ignored.
 	Client   engine.Config
 	Network  Network
 	Accounts Accounts
@@ -86,27 +86,27 @@ type Group struct {
 	isStoring, isUnstored bool
 }
 
-// engineHost implements engine.Host and engine.Owner.
-type engineHost struct {
+// engineDriver implements engine.Driver and engine.Owner.
+type engineDriver struct {
 	Network
 	group *Group
 }
 
 // Append applies the horizons of entries. The Group stores its whole state in their place.
-func (h engineHost) Append(entries []ledger.Entry, _ func(error)) { h.group.applyEntries(entries) }
+func (h engineDriver) Append(entries []ledger.Entry, _ func(error)) { h.group.applyEntries(entries) }
 
-func (h engineHost) Stop() { h.group.updateRunning() }
+func (h engineDriver) Stop() { h.group.updateRunning() }
 
-func (engineHost) HandleChange() {}
+func (engineDriver) HandleChange() {}
 
 // New returns a Group that sends nothing. It fails if config.State is of a later release or damaged.
 func New(config Config) (*Group, error) {
 	g := &Group{accounts: config.Accounts, onSwept: config.OnSwept}
 	g.engine.Lock()
 	defer g.engine.Unlock()
-	host := engineHost{config.Network, g}
-	config.Client.Host, config.Client.Seed, config.Client.IsHost = host, coin.Seed{}, true
-	g.engine.Init(config.Client, host)
+	driver := engineDriver{config.Network, g}
+	config.Client.Driver, config.Client.Seed, config.Client.IsHost = driver, coin.Seed{}, true
+	g.engine.Init(config.Client, driver)
 	g.engine.Ledger = ledger.NewForHost()
 	g.rpc.Init(&g.engine, (*holdings)(g))
 	g.subscriber.Init(&g.rpc, (*noticeHandler)(g))

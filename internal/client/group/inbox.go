@@ -33,7 +33,7 @@ func (g *Group) addToInbox(submissions []repair.Submission, demandDelta int) {
 	i.submissions, i.demandDelta = append(i.submissions, submissions...), i.demandDelta+demandDelta
 	if !i.isScheduled {
 		i.isScheduled = true
-		g.engine.Config.Host.AfterFunc(inboxDelay, g.drainInbox)
+		g.engine.Config.Driver.AfterFunc(inboxDelay, g.drainInbox)
 	}
 }
 

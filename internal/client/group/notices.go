@@ -21,6 +21,8 @@ func (*noticeHandler) GetFailingTargets() quorum.Set { return 0 }
 
 func (*noticeHandler) GetWaitTime(coin.ServerIndex) time.Duration { return 0 }
 
+func (*noticeHandler) HasWaitingCaller() bool { return false }
+
 // StartRepairs ends the repetitions of notice. Its target is reachable, so that need not back off.
 func (h *noticeHandler) StartRepairs(notice wire.RepairNotice, from coin.ServerIndex, _ time.Duration) {
 	if notice.ID != 0 && h.engine.Size.All().Has(notice.Target) {

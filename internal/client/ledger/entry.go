@@ -56,7 +56,7 @@ const (
 	EntryKindLimit
 )
 
-// Fate is how a held version ended when the wallet itself did not transfer it. The Host derives the history from it.
+// Fate is how a held version ended when the wallet itself did not transfer it. The Driver derives the history from it.
 type Fate uint8
 
 // The fates. The zero value leaves the history to the entry's kind and generations.
@@ -92,12 +92,12 @@ type Entry struct {
 	// Value is the coin's, in an EntryIntent, EntrySaved, EntryAdopted, EntrySent or EntrySpent.
 	Value coin.Value
 	// HeldGeneration is the generation of the coin that the wallet held before an EntrySaved,
-	// EntryAdopted or EntrySpent, or 0. The Host derives the history's balance changes from it. It is not stored.
+	// EntryAdopted or EntrySpent, or 0. The Driver derives the history's balance changes from it. It is not stored.
 	HeldGeneration coin.Generation
 	// Fate is what became of the held generation, for an EntrySaved, EntryAdopted or EntrySpent.
 	// FateUncertain in an EntryRejected means that the transfer may have won. It is not stored.
 	Fate Fate
-	// IsInvalid means that the offer of an EntryRejected was invalid, not taken. The Host derives the history from it. It is not stored.
+	// IsInvalid means that the offer of an EntryRejected was invalid, not taken. The Driver derives the history from it. It is not stored.
 	IsInvalid bool
 	// IsLostRace means that another mint has created the coin of an EntryRejected. It is not stored either.
 	IsLostRace bool
@@ -107,8 +107,6 @@ type Entry struct {
 	IsReserved bool
 	// IsNewRecord means that no forgotten transfer has created the version of an EntrySaved. It is not stored.
 	IsNewRecord bool
-	// WasSaved means that a quorum had the record of an EntrySaved before the first ballot. It is not stored.
-	WasSaved bool
 	// Mark is that of the coin which an EntrySaved or EntryAdopted credits, or which an EntryIntent will.
 	Mark Mark
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.

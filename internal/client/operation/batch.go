@@ -14,7 +14,7 @@ type Change struct {
 	ID uint64
 	// NewKey replaces the key. The empty key releases the caller's key, or the automatic one.
 	NewKey *string
-	// IsDeferred gives an operation with ReportDue the state DeliveryDue.
+	// IsDeferred gives an operation with ResultDue the state DeliveryDue.
 	IsDeferred bool
 	// IsResumed gives an unreported operation the state ResumeDue.
 	IsResumed bool
@@ -84,11 +84,11 @@ func (t *Tracker) updateRecord(record *Record, change *Change) {
 		record.setKey(*change.NewKey)
 		t.reportCoinsOfKey(record)
 	}
-	if change.IsDeferred && record.ReportState == ReportDue {
-		record.ReportState = DeliveryDue
+	if change.IsDeferred && record.ResultState == ResultDue {
+		record.ResultState = DeliveryDue
 	}
 	if change.IsResumed && record.IsUnreported() {
-		record.ReportState = ResumeDue
+		record.ResultState = ResumeDue
 	}
 	if change.Settlement != RepaymentDue {
 		t.settleRecord(record, change)

@@ -10,23 +10,23 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 )
 
-// State says what the host of a Call does before its next Step.
+// State says what the driver of a Call does before its next Step.
 type State uint8
 
 // The states. In each that awaits something, the Call calls its wake function once that has happened.
 const (
 	// stateRunning continues with the next step at once.
 	stateRunning State = iota
-	// StateAwaitsKey means that another call holds the key. The host may Abort instead of waiting.
+	// StateAwaitsKey means that another call holds the key. The driver may Abort instead of waiting.
 	StateAwaitsKey
-	// StateNeedsApproval means that the request is new. The host may Abort, and must Supply the coins of a mint.
+	// StateNeedsApproval means that the request is new. The driver may Abort, and must Supply the coins of a mint.
 	StateNeedsApproval
-	// StateNeedsIDs means that other mints have won IDs of this one. The host may Supply
+	// StateNeedsIDs means that other mints have won IDs of this one. The driver may Supply
 	// replacements, or Abort. If it does neither, those coins stay pending.
 	StateNeedsIDs
 	// StateAwaitsStorage means that a sync is running. It cannot be abandoned.
 	StateAwaitsStorage
-	// StateAwaitsServers means that the operation's transfers are running. The host may Interrupt the wait.
+	// StateAwaitsServers means that the operation's transfers are running. The driver may Interrupt the wait.
 	StateAwaitsServers
 	// StateAwaitsRepeat is StateAwaitsServers for ballots on which the result does not depend.
 	StateAwaitsRepeat
@@ -130,7 +130,7 @@ func (c *Call) Supply(offers []client.Offer) { c.request.Offers = offers }
 // Abort finishes c with err. It is valid in StateAwaitsKey, StateNeedsApproval and StateNeedsIDs.
 func (c *Call) Abort(err error) { c.finish(err) }
 
-// Interrupt ends a wait for the servers early. The host still awaits the call of wake. With a
+// Interrupt ends a wait for the servers early. The driver still awaits the call of wake. With a
 // cause, the Call fails with it and reports nothing; otherwise the undecided coins are pending.
 func (c *Call) Interrupt(cause error) {
 	c.interruption = cause

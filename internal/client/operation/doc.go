@@ -15,7 +15,7 @@
 //
 // # Steps
 //
-// A request acquires its key, looks it up, and if it is new, waits for its host's approval. It then stores its
+// A request acquires its key, looks it up, and if it is new, waits for its driver's approval. It then stores its
 // operation, awaits the servers, and reads its result from the stored records, never from the replies.
 //
 // # Repayments
@@ -23,6 +23,7 @@
 // An all-or-nothing receive is stored with reservations for its own coins and for those of its change. Once every coin
 // is decided, one write settles it: that stores the send of its change or refund, and ends the reservations.
 // The receive's call does that, or a repeat, a resume or [Machine.StartSettlement].
+// The memos of a receive that can pay back have a random salt, so only the copy of the wallet whose memos won pays.
 //
 // # Transfers between accounts
 //

@@ -7,9 +7,9 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 )
 
-// LeaveReportToOriginal changes r, which comes from a backup or an older copy, so that this wallet does not report
+// LeaveResultToOriginal changes r, which comes from a backup or an older copy, so that this wallet does not report
 // what the original may have reported since. The open coins get new memos, and so go to only one of the two.
-func (r *Record) LeaveReportToOriginal() {
+func (r *Record) LeaveResultToOriginal() {
 	//safeguard:true copy-leaves-report-to-original
 	if !r.IsUnreported() {
 		return

@@ -112,7 +112,7 @@ func (c *Call) takeOverAutomaticKey() State {
 	}
 	for _, earlier := range slices.Backward(holders) {
 		// The caller of a finished, deferred receive may have its outcome.
-		if earlier.IsPendingTransfer() || earlier.Kind == KindReceive && earlier.ReportState == ReportDue {
+		if earlier.IsPendingTransfer() || earlier.Kind == KindReceive && earlier.ResultState == ResultDue {
 			return c.giveKey(earlier)
 		}
 	}

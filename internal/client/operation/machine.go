@@ -52,10 +52,10 @@ type Machine struct {
 	settlement *Change
 }
 
-// Init prepares m. The Host of c must pass its entries to [Machine.Append].
+// Init prepares m. The Driver of c must pass its entries to [Machine.Append].
 func (m *Machine) Init(c *client.Client, storage Storage) { m.client, m.storage = c, storage }
 
-// Append implements client.Host.Append. It stores a new operation atomically with its first entries.
+// Append implements client.Driver.Append. It stores a new operation atomically with its first entries.
 func (m *Machine) Append(entries []client.Entry, done func(error)) {
 	change := Change{Entries: entries}
 	if m.starting != nil && slices.ContainsFunc(entries, isStartEntry) {

@@ -26,7 +26,7 @@ func (c *Call) mayReplaceIDs() bool {
 	return c.request.Kind == KindMint && c.result.HasPendingCoins() && !slices.ContainsFunc(c.result.Coins, isVoting)
 }
 
-// requestIDs asks the host for the replacements of the lost IDs. After a gap the wallet may have forgotten
+// requestIDs asks the driver for the replacements of the lost IDs. After a gap the wallet may have forgotten
 // that it has replaced them, so they end as gone.
 func (c *Call) requestIDs() State {
 	if c.reported[0].RestoreID != c.machine.client.GetGap().RestoreID {

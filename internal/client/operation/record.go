@@ -53,22 +53,22 @@ const (
 // IsCredit reports whether s means that the coin was transferred to this wallet.
 func (s Status) IsCredit() bool { return s == StatusSaved || s == StatusAdopted }
 
-// ReportState says whether an operation still holds its automatic key. The values are part of the stored format.
-type ReportState uint8
+// ResultState says whether an operation still holds its automatic key. The values are part of the stored format.
+type ResultState uint8
 
-// The report states.
+// The result states.
 const (
-	// ReportNotDue is the state after the report, and that of an operation with a key of its caller.
-	ReportNotDue ReportState = iota
-	// ReportDue means that no call has returned the final outcome.
-	ReportDue
+	// ResultNotDue is the state after the report, and that of an operation with a key of its caller.
+	ResultNotDue ResultState = iota
+	// ResultDue means that no call has returned the final outcome.
+	ResultDue
 	// DeliveryDue means that the caller has not confirmed that it has the final outcome.
 	DeliveryDue
 	// ResumeDue is DeliveryDue for a transfer that a call returned as pending, or that a resume has taken up.
 	// A resume reports it too.
 	ResumeDue
-	// ReportStateLimit is one more than the highest state.
-	ReportStateLimit
+	// ResultStateLimit is one more than the highest state.
+	ResultStateLimit
 )
 
 // Coin is one coin of a Record. For a transfer, Version is the version spent.
@@ -77,7 +77,6 @@ type Coin struct {
 	Value  coin.Value
 	Status Status
 	// Memo is that of the record which a copy of the wallet saved for this coin, or zero. It shows the copy's key.
-	// An all-or-nothing receive also has it if the servers had its own record before its first ballot.
 	Memo coin.Memo
 	// HasLostRace means that another mint has created the coin. It has no intent, and is open until it is replaced.
 	HasLostRace bool
@@ -98,7 +97,7 @@ type Record struct {
 	// Key is the caller's idempotency key, or empty. RequestDigest identifies the request.
 	Key           string
 	RequestDigest []byte
-	ReportState   ReportState
+	ResultState   ResultState
 	// Servers holds the servers that a KindRepair operation fixed.
 	Servers quorum.Set
 	Coins   []Coin
@@ -208,10 +207,10 @@ func (r *Record) IsPendingTransfer() bool {
 }
 
 // IsUnreported reports whether the final outcome of r is still due to a caller without a key.
-func (r *Record) IsUnreported() bool { return r.ReportState != ReportNotDue }
+func (r *Record) IsUnreported() bool { return r.ResultState != ResultNotDue }
 
 // HasCallerKey reports whether the caller chose a key, by which it can always read the outcome of r.
-func (r *Record) HasCallerKey() bool { return r.Key != "" && r.ReportState == ReportNotDue }
+func (r *Record) HasCallerKey() bool { return r.Key != "" && r.ResultState == ResultNotDue }
 
 // HasAutomaticKey reports whether a request without a key continues r, if it has the same kind and digest.
 func (r *Record) HasAutomaticKey() bool {
@@ -225,8 +224,8 @@ func (r *Record) IsKeyHolder() bool {
 
 // setKey gives r a key of its caller, or none. Only a pending transfer without one then awaits a report.
 func (r *Record) setKey(key string) {
-	r.Key, r.ReportState = key, ReportNotDue
+	r.Key, r.ResultState = key, ResultNotDue
 	if key == "" && r.IsPendingTransfer() && r.Kind != KindRotate {
-		r.ReportState = ReportDue
+		r.ResultState = ResultDue
 	}
 }

@@ -27,7 +27,7 @@ type Request struct {
 	Key string
 	// RestoreID is the one that was current when the caller created the Key of a request that pays, or 0.
 	RestoreID client.RestoreID
-	// IsDeferred keeps an operation without a Key unreported until [Machine.StartReport].
+	// IsDeferred keeps an operation without a Key unreported until [Machine.StartMarkReported].
 	IsDeferred bool
 	// Destination is part of the automatic key of a deferred send.
 	Destination string
@@ -36,7 +36,7 @@ type Request struct {
 	Count int
 	// MaxAmount is that of the client.Order of a send. MaxCoins is that of a send, or of the change of a receive.
 	MaxAmount, MaxCoins int
-	// Denomination is the value of each coin of a mint, or 0 if its host chooses.
+	// Denomination is the value of each coin of a mint, or 0 if its driver chooses.
 	Denomination int
 	// IsAllOrNothing makes a receive refund its coins unless it gets all. With a Price, which
 	// is at most the value of Offers, it otherwise pays back the rest as change.
@@ -58,7 +58,7 @@ type Request struct {
 
 // buildRecord returns the operation that r stores unless it is a repeat. ids is r.IDs, ascending and distinct.
 func (r *Request) buildRecord(ids []coin.ID) *Record {
-	record := &Record{Kind: r.Kind, Time: r.Time, Key: r.Key, Peer: r.Peer, ReportState: r.getReportState()}
+	record := &Record{Kind: r.Kind, Time: r.Time, Key: r.Key, Peer: r.Peer, ResultState: r.getResultState()}
 	parameters, size := r.Payment, DigestSize
 	switch {
 	case r.Kind == KindSend && record.IsUnreported():
@@ -85,16 +85,16 @@ func (r *Request) buildRecord(ids []coin.ID) *Record {
 	return record
 }
 
-// getReportState returns the state in which a new operation of r is stored. A send has its
+// getResultState returns the state in which a new operation of r is stored. A send has its
 // result as soon as it is stored, and a finished rotate is never repeated, since another does no harm.
-func (r *Request) getReportState() ReportState {
+func (r *Request) getResultState() ResultState {
 	switch {
 	case r.Key != "" || r.Kind == KindRotate || r.Kind == KindSend && !r.IsDeferred:
-		return ReportNotDue
+		return ResultNotDue
 	case r.IsDeferred:
 		return DeliveryDue
 	default:
-		return ReportDue
+		return ResultDue
 	}
 }
 

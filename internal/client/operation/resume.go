@@ -43,7 +43,7 @@ func (c *Call) findResumable() State {
 // listResumableRecords returns, oldest first, the pending transfers and the unreported operations that a resume
 // reports: those with ResumeDue, the receives that no repeat can find, and the mints. Only its count identifies
 // a mint, so one that stayed unreported would pass for the result of a later one.
-// isDeferred adds those with ReportDue.
+// isDeferred adds those with ResultDue.
 func (m *Machine) listResumableRecords(isDeferred bool) ([]*Record, error) {
 	open, err := m.storage.ListOpenOperations()
 	if err != nil {
@@ -53,7 +53,7 @@ func (m *Machine) listResumableRecords(isDeferred bool) ([]*Record, error) {
 	records := slices.DeleteFunc(append(open, unreported...), func(record *Record) bool {
 		lacksRepeat := record.Kind == KindReceive && len(record.RequestDigest) == 0 &&
 			record.StatusCounts[StatusSaved] > 0
-		isDue := record.ReportState == ResumeDue || isDeferred && record.ReportState == ReportDue
+		isDue := record.ResultState == ResumeDue || isDeferred && record.ResultState == ResultDue
 		return !record.IsPendingTransfer() && !record.IsUnsettled() && record.Kind != KindMint && !isDue && !lacksRepeat
 	})
 	slices.SortFunc(records, func(a, b *Record) int { return cmp.Compare(a.ID, b.ID) })
@@ -96,7 +96,7 @@ func (c *Call) readResumed() State {
 		}
 	}
 	c.continued = listed
-	return c.claimReports(unreported, (*Call).reportResumed)
+	return c.claimResults(unreported, (*Call).reportResumed)
 }
 
 // buildOrphanRecord returns the outcomes of the intents whose operation has ended, as migrated data can have.

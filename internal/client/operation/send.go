@@ -54,7 +54,7 @@ func (c *Call) reportSend() State {
 		return c.failAfterSync(c.transferErr)
 	}
 	c.result.ID = c.record.ID
-	if c.request.getReportState() != ReportNotDue {
+	if c.request.getResultState() != ResultNotDue {
 		c.result.Unreported = []uint64{c.result.ID}
 	}
 	return c.succeed()

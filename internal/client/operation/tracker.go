@@ -168,10 +168,6 @@ func (t *Tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee 
 				item.Status = StatusSaved
 			}
 		}
-		//safeguard:false found-record-withholds-repayment
-		if entry.WasSaved && operation.IsUnsettled() {
-			item.Memo = entry.Memo
-		}
 		operation.StatusCounts[StatusOpen]--
 		operation.StatusCounts[item.Status]++
 		item.IsUncertain = entry.Fate == client.FateUncertain && operation.Kind == KindReceive && item.Status == StatusGone

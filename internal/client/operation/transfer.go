@@ -88,7 +88,8 @@ func (c *Call) startTransfer(locked client.Locked, coins []Coin) error {
 		if c.request.Offers == nil {
 			c.cancelWait = locked.Rotate(listOfferIDs(offers), c.request.Key, c.timeout, c.handleOutcomes)
 		} else {
-			c.cancelWait = locked.ReceiveReserving(offers, reserved, c.request.Key, c.timeout, c.handleOutcomes)
+			c.cancelWait = locked.ReceiveReserving(offers, reserved, c.request.Key, c.request.mayRepay(),
+				c.timeout, c.handleOutcomes)
 		}
 	}
 	if hasNewIntent {
@@ -148,9 +149,6 @@ func listOfferIDs(offers []client.Offer) []coin.ID {
 // endTransfer follows the wait for the new operation.
 func (c *Call) endTransfer() State {
 	pendingCount, err := c.endWait(c.isStored)
-	for _, result := range c.transferResults {
-		c.result.IsRepeat = c.result.IsRepeat || result.WasSaved
-	}
 	switch {
 	case err != nil:
 		return c.failAfterSync(err)

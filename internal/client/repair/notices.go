@@ -35,6 +35,8 @@ func (h *noticeHandler) GetWaitTime(target coin.ServerIndex) time.Duration {
 	return h.scheduler.rpc.Engine.Now() - h.scheduler.findOrAddTarget(target).awaitedAt
 }
 
+func (h *noticeHandler) HasWaitingCaller() bool { return len(h.operations) > 0 }
+
 func (h *noticeHandler) ApplyRecoveries(reporter coin.ServerIndex, isRelayed bool, reply *wire.Reply) bool {
 	return (*Manager)(h).applyRecoveries(reporter, isRelayed, reply)
 }

@@ -23,8 +23,8 @@ const (
 	roundTimeout, maxRoundTimeout = 3 * time.Second, 24 * time.Second
 )
 
-// Report is the result of Repair.
-type Report struct {
+// Result is the result of Repair.
+type Result struct {
 	// FixedCount of the CoinCount coins were fixed on at least one server.
 	CoinCount, FixedCount int
 	// Unhealthy holds, ascending, the coins that do not pass on every server.
@@ -61,7 +61,7 @@ type repairOperation struct {
 }
 
 // Repair starts an operation that brings ids, or all held coins if ids is nil, to every reachable server.
-func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(Report, error)) engine.Cancel {
+func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(done, total int), done func(Result, error)) engine.Cancel {
 	versions, err := m.scheduler.rpc.Engine.Ledger.SelectHeldCoins(ids)
 	r := &repairOperation{manager: m, progress: progress, coinCount: len(versions), fixedServers: map[coin.ID]quorum.Set{}}
 	// A transfer that repairs its provisional coins has no timeout, and must not wait for one late server.
@@ -75,9 +75,9 @@ func (m *Manager) Repair(ids []coin.ID, timeout time.Duration, progress func(don
 		r.roundTimer.Stop()
 		m.operations = slices.DeleteFunc(slices.Clone(m.operations), func(other *repairOperation) bool { return other == r })
 		m.updateRunning(0)
-		report := Report{CoinCount: r.coinCount, FixedCount: r.fixedCount, Unhealthy: slices.Concat(r.settled, r.open)}
-		slices.SortFunc(report.Unhealthy, func(a, b check.CoinStatus) int { return ledger.CompareVersions(a.Version, b.Version) })
-		m.scheduler.rpc.Engine.QueueCallback(func() { done(report, err) })
+		result := Result{CoinCount: r.coinCount, FixedCount: r.fixedCount, Unhealthy: slices.Concat(r.settled, r.open)}
+		slices.SortFunc(result.Unhealthy, func(a, b check.CoinStatus) int { return ledger.CompareVersions(a.Version, b.Version) })
+		m.scheduler.rpc.Engine.QueueCallback(func() { done(result, err) })
 	})
 	if err != nil || len(versions) == 0 {
 		r.End(err)

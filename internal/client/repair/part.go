@@ -15,15 +15,18 @@ import (
 )
 
 const (
-	// A part repeats its request after minPartTimeout, partRoundTrips round trips and the wait that the relay has announced.
-	minPartTimeout, partRoundTrips = 300 * time.Millisecond, 3
-	// maxTimeoutCount timeouts in a row move a part to another relay. The last takes twice as long, and each move
-	// doubles them up to maxTimeoutDoublings times, since the cause may be a queue at the wallet that retries would only lengthen.
-	maxTimeoutCount, maxTimeoutDoublings = 3, 5
+	// A part repeats its request after minPartTimeout, partRoundTrips round trips and the wait that the relay has
+	// announced. The first of these doubles with every lossesPerDoubling unanswered requests, up to maxLossCount,
+	// since the cause may be a queue that retries would only lengthen.
+	minPartTimeout, partRoundTrips  = 300 * time.Millisecond, 3
+	lossesPerDoubling, maxLossCount = 3, 5 * lossesPerDoubling
+	// The timeout after maxTimeoutCount others in a row moves a part to another relay.
+	maxTimeoutCount = 3
 	// maxUnmonitoredWait bounds the announced wait where nothing else would reveal a loss: at a relay outside
-	// run.monitoredRelays, and over TCP, where the relay repeats nothing and a closed connection loses the results of many parts.
+	// run.monitoredRelays, and over TCP, where the relay repeats nothing and a closed connection loses the results
+	// of many parts. The bound grows to half of the part's age.
 	maxUnmonitoredWait = time.Second
-	// A path may drop only large datagrams, which the Host does not notice. A part therefore moves to TCP for its last
+	// A path may drop only large datagrams, which the Driver does not notice. A part thus moves to TCP for its last
 	// request to a relay, and once the relay still lacks its fix after maxFixDatagramCount transmissions and minFixLossTime.
 	maxFixDatagramCount, minFixLossTime = 3, time.Second
 )
@@ -48,8 +51,10 @@ type part struct {
 	ticketCount           int
 	ticketedAt, fixSentAt time.Duration
 	timer                 *engine.Timer
-	// firstReplyDelay runs from the first request to the relay's first reply. It bounds every queue on the way.
-	firstReplyDelay time.Duration
+	// hasReply means that the relay has replied.
+	hasReply bool
+	// lossCount counts the unanswered requests, from the target's count at the start.
+	lossCount uint8
 	// echo is the SentAt of the latest copy of the tickets.
 	echo                       uint16
 	timeoutCount, fixSendCount uint8
@@ -70,6 +75,10 @@ func (p *part) start(notice uint32) {
 		//safeguard:false relay-refused-coin-asks-every-issuer detail
 		collect.AsksAll = collect.AsksAll || detail.RefusalCount > 0
 		collect.Holders &^= detail.UnconfirmedServers
+	}
+	// A host meets every silent relay, so their number says nothing about a queue.
+	if t.scheduler.getHost() == nil {
+		p.lossCount = t.lossCount
 	}
 	p.binding = caller.Engine.Config.Fleet.GetBinding(t.server)
 	request := &wire.Request{Op: wire.OpCollect, Target: t.server, Coins: p.coins, Collect: collect}
@@ -102,25 +111,21 @@ func (p *part) sendRequest() {
 	p.startTimer(p.run.firstWait)
 }
 
-func (p *part) startTimer(wait time.Duration) {
+// computeTimeout returns the time that the relay has for a reply after lossCount unanswered requests.
+func (p *part) computeTimeout(lossCount uint8) time.Duration {
 	caller := p.run.rpc
 	// The replies of paused servers inflate the smoothed round trip. Without a sample, the initial timeout stands in.
-	timeout := minPartTimeout + partRoundTrips*cmp.Or(min(caller.GetRoundTrip(), 2*caller.GetMinRoundTrip()), caller.GetTimeout())
-	doublingCount := p.run.target.timeoutDoublings + p.timeoutCount/maxTimeoutCount
-	// A host meets every silent relay, so their number says nothing about a queue of its own.
-	if p.run.target.scheduler.getHost() != nil {
-		doublingCount = min(doublingCount, 1)
-	}
-	timeout = min(timeout<<doublingCount, wire.MaxRepairWait)
-	if p.firstReplyDelay != 0 {
-		timeout = min(timeout, minPartTimeout+partRoundTrips*p.firstReplyDelay)
-	}
+	roundTrip := cmp.Or(min(caller.GetRoundTrip(), 2*caller.GetMinRoundTrip()), caller.GetTimeout())
+	return min(minPartTimeout<<(lossCount/lossesPerDoubling)+partRoundTrips*roundTrip, wire.MaxRepairWait)
+}
+
+func (p *part) startTimer(wait time.Duration) {
+	caller := p.run.rpc
 	if p.usesStream || !p.run.monitoredRelays.Has(p.relay) {
-		wait = min(wait, maxUnmonitoredWait)
+		wait = min(wait, max(maxUnmonitoredWait, (caller.Engine.Now()-p.request.SentAt)/2))
 	}
-	timeout += wait
 	p.timer.Stop()
-	p.timer = caller.Engine.StartTimer(timeout, p.handleTimeout)
+	p.timer = caller.Engine.StartTimer(p.computeTimeout(p.lossCount)+wait, p.handleTimeout)
 }
 
 func (p *part) handleTimeout() {
@@ -130,10 +135,16 @@ func (p *part) handleTimeout() {
 		return
 	}
 	p.cancelReservation()
-	if p.timeoutCount++; p.timeoutCount > maxTimeoutCount {
-		p.run.target.timeoutDoublings = min(p.run.target.timeoutDoublings+1, maxTimeoutDoublings)
-		p.run.target.scheduler.holdings.HandleRelayTimeout(p.relay)
-		if p.run.target.timeoutDoublings >= timeoutsBeforeProbe {
+	t := p.run.target
+	if p.timeoutCount > 0 || !p.hasReply {
+		p.lossCount = min(p.lossCount+1, maxLossCount)
+		t.lossCount = max(t.lossCount, p.lossCount)
+	}
+	p.timeoutCount++
+	if p.timeoutCount > maxTimeoutCount {
+		t.silentRelayCount = min(t.silentRelayCount+1, timeoutsBeforeProbe)
+		t.scheduler.holdings.HandleRelayTimeout(p.relay)
+		if t.silentRelayCount == timeoutsBeforeProbe {
 			p.run.startProbe(p.coins[0])
 		}
 		p.run.keepRelays(e.Size.All().Without(p.relay))
@@ -151,7 +162,11 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 		return
 	}
 	progress := reply.Collect
-	p.timeoutCount, p.echo, p.firstReplyDelay = 0, progress.SentAt, cmp.Or(p.firstReplyDelay, e.Now()-p.request.SentAt)
+	// Only a prompt reply to the first request rules out a queue. An overloaded relay answers some later ones too.
+	if e.Now()-p.request.SentAt < p.computeTimeout(0) {
+		p.lossCount = 0
+	}
+	p.timeoutCount, p.echo, p.hasReply = 0, progress.SentAt, true
 	p.startTimer(min(progress.Wait, 2*wire.MaxRepairWait))
 	switch header := (wire.BundleHeader{Repair: progress.Repair, Collection: progress.Collection}); {
 	case progress.State == wire.CollectUnreachable:
@@ -214,7 +229,9 @@ func (p *part) sendFix() {
 // handleFixReply stores the target's results. reply is nil if the target could not open the fix.
 func (p *part) handleFixReply(k *rpc.Call, reply *wire.Reply) {
 	t := p.run.target
-	if p.ticketCount, t.timeoutDoublings = 0, 0; reply == nil || reply.Status != wire.StatusOK || !p.run.rpc.Engine.Ledger.IsCurrent(t.server, k.Baseline.GetAcknowledgement(reply)) {
+	p.ticketCount, t.silentRelayCount, t.lossCount = 0, 0, 0
+	if reply == nil || reply.Status != wire.StatusOK ||
+		!p.run.rpc.Engine.Ledger.IsCurrent(t.server, k.Baseline.GetAcknowledgement(reply)) {
 		p.run.endPart(p, true)
 		return
 	}

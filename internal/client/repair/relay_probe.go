@@ -35,9 +35,9 @@ func (r *run) startProbe(version coin.Version) {
 func (r *run) endProbe(responsive quorum.Set) {
 	r.probe.Close()
 	if r.probe = nil; responsive != 0 {
-		r.target.timeoutDoublings = 0
+		r.target.silentRelayCount = 0
 		for _, p := range r.parts {
-			if p.firstReplyDelay != 0 {
+			if p.hasReply {
 				responsive = responsive.With(p.relay)
 			}
 		}

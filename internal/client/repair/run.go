@@ -176,7 +176,7 @@ func (r *run) addToBacklog(ids []coin.ID) {
 // That saves collections. After a failure or a refusal, the tickets of so many coins may not fit a datagram.
 func (r *run) allowsFragments() bool {
 	t := r.target
-	return t.failureCount == 0 && t.timeoutDoublings == 0 && len(r.backlog.proofCoins) == 0 &&
+	return t.failureCount == 0 && t.silentRelayCount == 0 && len(r.backlog.proofCoins) == 0 &&
 		t.scheduler.holdings.FindMaxRefusalCount() == 0
 }
 
@@ -317,7 +317,7 @@ func (r *run) handleNotice(notice wire.RepairNotice) bool {
 	}
 	first := r.parts[0]
 	isUsed := first.request.Request.Collect.Notice == notice.ID
-	if isUsed && first.firstReplyDelay == 0 && r.rpc.Engine.Now()-first.request.SentAt > r.rpc.GetRoundTrip() {
+	if isUsed && !first.hasReply && r.rpc.Engine.Now()-first.request.SentAt > r.rpc.GetRoundTrip() {
 		first.sendRequest()
 	}
 	return isUsed

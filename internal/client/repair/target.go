@@ -43,8 +43,10 @@ type target struct {
 	state       targetState
 	// failureCount counts the runs that have failed in a row.
 	failureCount uint8
-	// timeoutDoublings counts the relays that have timed out since the last result or answered probe.
-	timeoutDoublings uint8
+	// silentRelayCount counts the relays that have timed out since the last result or answered probe.
+	silentRelayCount uint8
+	// lossCount is the highest part.lossCount since the last result.
+	lossCount uint8
 	// hasFailedPush means that the next repair must be a run.
 	hasFailedPush bool
 	// referredRelays is what a relay of the latest run named when it could not reach server.

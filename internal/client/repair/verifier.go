@@ -59,16 +59,14 @@ func (v *verifier) checkRefusedCoins(ids []coin.ID, via rpc.Path) {
 		lazymap.Put(&v.refusalCounts, id, min(v.refusalCounts[id]+1, maxFailureCount))
 		v.excludeCoin(id)
 	}
-	v.checkCoins(ids, v.rpc.Engine.Size.All(), via, func() {
+	if len(ids) == 0 {
+		return
+	}
+	k := v.newCheck(ids, v.rpc.Engine.Size.All(), via, func() {
 		v.rpc.Engine.StartTimer(computeBackoff(v.rpc.Engine, refusalCount, maxCoinBackoff), func() { v.includeCoins(ids) })
 	})
-}
-
-// checkCoins checks ids on servers and stores the result. then may be nil.
-func (v *verifier) checkCoins(ids []coin.ID, servers quorum.Set, via rpc.Path, then func()) {
-	if len(ids) > 0 {
-		v.newCheck(ids, servers, via, then).Advance()
-	}
+	k.DelaysRepairs = true
+	k.Advance()
 }
 
 // newCheck returns a check that stores its result and then calls then, which may be nil.

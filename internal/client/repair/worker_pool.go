@@ -23,7 +23,7 @@ func (w *workerPool) derive(p *part, work, done func()) {
 	}
 	e := p.run.rpc.Engine
 	if w.queue == nil {
-		w.queue = workqueue.New(func(run func()) { e.Config.Host.AfterFunc(0, run) }, w.limit)
+		w.queue = workqueue.New(func(run func()) { e.Config.Driver.AfterFunc(0, run) }, w.limit)
 	}
 	w.partCount++
 	w.queue.Push(func() {

@@ -52,16 +52,6 @@ func (k *Call) IsRetransmitted() bool {
 	return k.sendCount > 1 || k.replacement != nil && k.replacement.IsRetransmitted()
 }
 
-// MayBeDuplicated reports whether this wallet, or its transport, may have delivered the request of k more than once.
-func (c *Caller) MayBeDuplicated(k *Call) bool {
-	receiver, hasDuplicated := k.Server, c.Engine.Config.HasDuplicated
-	if k.via.UseRelay {
-		receiver = k.via.Relay
-	}
-	//safeguard:replace duplicated-ballot-shows-no-copy hasDuplicated != nil => false
-	return k.IsRetransmitted() || hasDuplicated != nil && hasDuplicated(receiver, k.SentAt)
-}
-
 // Key selects the key of a call: Shares if it is not nil, else the AN Number of KeyCoin if its generation is not 0, else the server's public key.
 type Key struct {
 	Shares  *channel.Shares

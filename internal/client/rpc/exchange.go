@@ -19,7 +19,7 @@ const (
 	defaultMaxTimeout = time.Minute
 	// DefaultSendCount is how often an exchange transmits a request.
 	DefaultSendCount = 4
-	// One in streamSendPeriod transmissions of a large request goes by TCP. The Host does not notice a path that drops only large datagrams.
+	// One in streamSendPeriod transmissions of a large request goes by TCP. The Driver does not notice a path that drops only large datagrams.
 	streamSendPeriod = 3
 	// A timeout allows for latencyFactor times the queueing of its exchange's latest reply, up to about a second more
 	// than that reply took, so a longer queue gets fewer retransmissions.

@@ -19,7 +19,7 @@ const (
 	minimumLifetime, minimumStep = 10 * time.Second, 100 * time.Millisecond
 )
 
-// Path says how calls travel. The zero path is one datagram to each server. The Host falls back to TCP where UDP is blocked.
+// Path says how calls travel. The zero path is one datagram to each server. The Driver falls back to TCP where UDP is blocked.
 type Path struct {
 	UseStream bool
 	UseRelay  bool

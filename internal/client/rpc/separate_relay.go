@@ -58,7 +58,7 @@ func (c *Caller) GetRelayID(server coin.ServerIndex) uint32 {
 
 // AcceptsReferral reports whether the wallet can start a session with a separate relay.
 func (c *Caller) AcceptsReferral() bool {
-	_, canSend := c.Engine.Config.Host.(engine.RelayHost)
+	_, canSend := c.Engine.Config.Driver.(engine.RelayDriver)
 	return canSend && c.relay == nil && c.isSmall()
 }
 
@@ -110,9 +110,9 @@ func (c *Caller) findBundleRelay(via Path) *relaySession {
 
 // sendPacket sends packet to the relay of session, or to server if session is nil.
 func (c *Caller) sendPacket(server coin.ServerIndex, session *relaySession, packet []byte, useStream bool) {
-	if host, canSend := c.Engine.Config.Host.(engine.RelayHost); canSend && session != nil {
-		host.SendToRelay(server, session.address, packet)
+	if driver, canSend := c.Engine.Config.Driver.(engine.RelayDriver); canSend && session != nil {
+		driver.SendToRelay(server, session.address, packet)
 	} else {
-		c.Engine.Config.Host.Send(server, packet, useStream)
+		c.Engine.Config.Driver.Send(server, packet, useStream)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // poll renews both subscriptions. A periodic poll without news is a keepalive, which a server answers only with news.
 func (s *Subscriber) poll(cause pollCause) {
-	s.isPollRequested, s.hasPrimaryAnswered = false, false
+	s.isPollRequested = false
 	s.pollTimer.Stop()
 	s.schedulePoll(wire.PollInterval - s.rpc.Engine.DrawDuration(maxPollJitter))
 	if s.rpc.Engine.Ledger.CountHoldings() == 0 && !s.rpc.Engine.Config.IsHost {
@@ -25,6 +25,7 @@ func (s *Subscriber) poll(cause pollCause) {
 		s.isolationCount = 0
 	}
 	hasNews := s.isOutdated()
+	hasNews = s.advanceRotation() || hasNews
 	hasNews = s.choosePollServer(primary, backup, cause) || hasNews
 	hasNews = s.choosePollServer(backup, primary, cause) || hasNews
 	hasNews = s.rpc.ExpireRelay(primary.server, cause == causeTimer && s.needsServerNotice()) || hasNews
@@ -52,7 +53,6 @@ func (s *Subscriber) poll(cause pollCause) {
 	// The ID spreads the replies of wallets that started together.
 	phase, handled := (s.sequence+s.id)%period, s.rpc.Engine.Ledger.ListHandled()
 	poll.IsKeepalive = isIdle && primary.isConfirmed() && poll.Handled == handled && phase != 0
-	s.hasPrimaryAnswered = poll.IsKeepalive
 	poll.AcceptsReferral = s.acceptsReferral()
 	s.sendPoll(primary, poll)
 	poll.AcceptsReferral, poll.PartnerRelay = false, s.rpc.GetRelayID(primary.server)

@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/lodestone/internal/client/rpc"
@@ -43,7 +44,8 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 	if isAnswer {
 		s.echoCookie(sub, notice.Cookie)
 		s.endBackoff(sub)
-		sub.state, sub.failureCount, s.lateReplyDelay = sub.state|pollAnswered, 0, min(s.lateReplyDelay, 2*delay)
+		sub.state, sub.failureCount = sub.state|pollAnswered, 0
+		s.lateReplyDelay = min(2*delay, max(s.lateReplyDelay, maxAnswerDelay))
 		if dueStamp := s.rpc.Engine.Ledger.GetAuditStamp(); dueStamp != 0 && reply.Stamp >= dueStamp {
 			sub.state |= pollAuditDue
 		}
@@ -155,29 +157,33 @@ func (s *Subscriber) handlePollAnswer(sub *subscription, notice *wire.Notice) {
 	if s.rpc.Engine.Config.IsHost {
 		s.schedulePoll(hostPollInterval)
 	}
-	s.hasPrimaryAnswered = true
 	// A target that has a queue sends its notices only after all other relays have finished,
 	// since their fixes load it.
 	if awaited := s.getAwaited(); awaited.Has(primary.server) && notice.QueueDelay > 0 &&
 		s.rpc.Serving.Without(backup.server)&^awaited != 0 {
 		//safeguard:drop load-wallet-leaves-healing-primary
-		primary.isHealing = true
+		primary.mustMove = true
 		s.schedulePoll(0)
 	}
 	// A wallet without a key coin on any server gets no notice, and must repair to have one again. So must one
 	// that a second poll does not subscribe either, because the server has no room,
-	// and one whose primary withholds notices.
+	// and one whose primary withholds notices without a queue.
 	_, hasKey := s.rpc.ChooseKeyCoin(sub.server)
 	if !notice.IsSubscribed && !hasKey {
 		primary.state |= pollKeyless
 	}
-	expectsNoNotice := !notice.IsSubscribed && (!hasKey || s.noticeTimeoutCount > 0) ||
-		s.noticeTimeoutCount >= maxNoticeTimeouts &&
-			(notice.QueueDelay < time.Second || s.noticeTimeoutCount >= 2*maxNoticeTimeouts)
+	isUnsubscribed := !notice.IsSubscribed && (!hasKey || s.noticeTimeoutCount > 0)
+	isQueued := notice.IsSubscribed && notice.QueueDelay >= minQueueDelay
 	for target := range (s.getAwaited() & s.FindRepairable()).Members() {
-		if expectsNoNotice || s.scheduler.GetWaitTime(target) > maxNoticeWait {
+		isOverdue := s.scheduler.GetWaitTime(target) > maxNoticeWait
+		switch {
+		case isQueued && !isOverdue:
+		case isQueued && !s.scheduler.HasWaitingCaller():
+			s.rotation = cmp.Or(s.rotation, rotationSwap)
+		case isUnsubscribed || isOverdue || s.noticeTimeoutCount >= maxNoticeTimeouts:
 			s.reportedPending = s.reportedPending.Without(target)
 			s.scheduler.StartRepairs(wire.RepairNotice{Target: target}, backup.server, 0)
+		default:
 		}
 	}
 	s.awaitNotices(notice.QueueDelay)

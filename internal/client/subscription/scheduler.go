@@ -20,6 +20,8 @@ type Scheduler interface {
 	GetFailingTargets() quorum.Set
 	// GetWaitTime returns for how long target has been awaited.
 	GetWaitTime(target coin.ServerIndex) time.Duration
+	// HasWaitingCaller reports whether an operation waits for a repair.
+	HasWaitingCaller() bool
 	// ApplyRecoveries marks the coins that the recoveries in the notice of reporter put at risk. It returns false
 	// if one starts from another incarnation than the ledger's, so that the wallet must poll.
 	// isRelayed means that the notice is from a separate relay of reporter.

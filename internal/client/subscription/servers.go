@@ -17,7 +17,7 @@ func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 		return ok || s.rpc.Engine.Config.IsHost
 	}
 	isIsolated := cause != causeTimeout && sub.isIsolated(s.rpc.Engine.Size)
-	if sub.getLatestPoll() != nil && !sub.isHealing && !isIsolated && s.rpc.Serving.Has(sub.server) &&
+	if sub.getLatestPoll() != nil && !sub.mustMove && !isIsolated && s.rpc.Serving.Has(sub.server) &&
 		sub.server != other.server && hasKey(sub.server) {
 		return false
 	}
@@ -29,10 +29,10 @@ func (s *Subscriber) choosePollServer(sub, other *subscription, cause pollCause)
 		}
 	}
 	healing := s.getAwaited() | s.scheduler.GetBusyTargets()
-	if sub.isHealing {
+	if sub.mustMove {
 		healing = healing.With(sub.server)
 	}
-	sub.isHealing, sub.serving, sub.cookie = false, 0, 0
+	sub.mustMove, sub.serving, sub.cookie = false, 0, 0
 	if candidates.Len() < len(s.subscriptions) {
 		candidates = s.rpc.Engine.Size.All()
 	}
@@ -87,7 +87,7 @@ func (s *Subscriber) noteHealingServers(recoveries []wire.Recovery, kept quorum.
 		for index := range s.subscriptions {
 			if sub := &s.subscriptions[index]; sub.server == recovery.Server && !kept.Has(sub.server) &&
 				recovery.To > s.rpc.Engine.Ledger.GetHandled(sub.server) {
-				sub.isHealing = true
+				sub.mustMove = true
 			}
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	hostPollInterval = time.Second
 	// pollSlack is added to the round trip for the timeout of a poll.
 	pollSlack = 100 * time.Millisecond
+	// maxAnswerDelay bounds what the answer to a repeated poll adds to later timeouts, since it may follow an outage.
+	maxAnswerDelay = 2 * time.Second
 	// pollsPerServer is how many polls a server may leave unanswered before the subscription moves.
 	pollsPerServer = 2
 	// After preferredServerAttempts silent servers, a subscription also tries targets and servers without a key coin,
@@ -39,15 +41,17 @@ const (
 	// plus noticeRoundTrips, or absentTargetTimeout if no target serves. The time doubles with each such poll.
 	minNoticeTimeout, absentTargetTimeout = 300 * time.Millisecond, 2 * time.Second
 	noticeRoundTrips                      = 3
-	// After maxNoticeTimeouts such polls, or twice as many behind a queue, the wallet asks a relay without a notice.
-	maxNoticeTimeouts = 3
+	// After maxNoticeTimeouts such polls, the wallet asks a relay without a notice,
+	// unless its primary states a queue of at least minQueueDelay.
+	maxNoticeTimeouts, minQueueDelay = 3, time.Second
 	// A subscription leaves a server that hears no quorum after minIsolationDelay, then at four times the last delay,
 	// since all may be in that state.
 	minIsolationDelay = time.Second
 	// maxSupersededPolls bounds the earlier polls of one subscription that stay open.
 	maxSupersededPolls = 8
-	// maxNoticeWait ends the wait for a target's notice, however many notices for other targets arrive.
-	maxNoticeWait = 2 * maxNoticeTimeouts * wire.PollInterval
+	// maxNoticeWait bounds the wait for a target's notice from one primary, whatever queue that states,
+	// and however many notices for other targets arrive.
+	maxNoticeWait = 2 * wire.PollInterval
 	// maxBackupWait bounds the wait that a backup announces.
 	maxBackupWait = time.Second
 	// maxIsolationCount is well beyond the longest backoff.
@@ -87,8 +91,8 @@ type subscription struct {
 	server       coin.ServerIndex
 	failureCount uint8
 	state        pollState
-	// isHealing means that the server has just recovered, and needs its time for fixes.
-	isHealing bool
+	// mustMove means that the next poll leaves the server: it has just recovered, or a rotation replaces it.
+	mustMove bool
 	// cookie is that of the latest answer of server, or 0.
 	cookie uint32
 	// coveredStamp is the newest vote stamp that the server knows the wallet may have.
@@ -123,8 +127,8 @@ type Subscriber struct {
 	subscriptions [Count]subscription
 	// pollTimer is pending whenever the subscriber runs.
 	pollTimer *engine.Timer
-	// lateReplyDelay is how long a reply took that arrived after its poll was superseded. It shows a queue,
-	// which retries would only lengthen.
+	// lateReplyDelay is twice the time from the first transmission of a poll to the latest answer, or the time of a
+	// reply that arrived after its poll was superseded. It shows a queue, which retries would only lengthen.
 	lateReplyDelay time.Duration
 	// disruptedAt is when a poll last timed out or a restarted server asked for one.
 	// Earlier polls may not have been stored.
@@ -135,10 +139,9 @@ type Subscriber struct {
 	noticeTimeoutCount uint8
 	// isolationCount counts the polls in a row that have left an isolated server.
 	isolationCount uint8
+	rotation       rotationStep
 	// isPollRequested means that a restarted server asked for the latest poll.
 	isPollRequested bool
-	// hasPrimaryAnswered refers to the latest poll.
-	hasPrimaryAnswered bool
 }
 
 // Init prepares s, which sends nothing before Start.
@@ -212,7 +215,7 @@ func (s *Subscriber) Update() {
 
 // HasPrimaryAnswered reports whether the latest poll has its answer. The wait for a target of FindRepairable
 // then ends in a run.
-func (s *Subscriber) HasPrimaryAnswered() bool { return s.hasPrimaryAnswered }
+func (s *Subscriber) HasPrimaryAnswered() bool { return s.subscriptions[0].isConfirmed() }
 
 // findSubscription returns the subscription that a ballot to server can extend, or nil.
 func (s *Subscriber) findSubscription(server coin.ServerIndex) *subscription {

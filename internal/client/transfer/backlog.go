@@ -1,15 +1,15 @@
 package transfer
 
-import "example.com/lodestone/internal/client/admission"
+import "example.com/lodestone/internal/client/capacity"
 
 // admit adds a call on coinCount coins to the backlog. It returns the cost for complete, or 0 and the refusal.
 func (m *Manager) admit(coinCount int) (int, error) {
-	cost, isHosted := admission.ComputeCost(coinCount), m.engine.Config.SharesDatagrams
+	cost, isHosted := capacity.ComputeCost(coinCount), m.engine.Config.SharesDatagrams
 	limit := m.engine.Config.Limiter.ComputeTransferLimit(isHosted, int(m.backlogCost), cost)
 	if err := m.engine.Config.Limiter.CheckPendingCoins(coinCount); err != nil {
 		return 0, err
 	}
-	if err := m.engine.Config.Limiter.Admit(cost, limit); err != nil {
+	if err := m.engine.Config.Limiter.Reserve(cost, limit); err != nil {
 		return 0, err
 	}
 	m.backlogCost += int16(cost)
@@ -58,7 +58,7 @@ func (m *Manager) ReleaseLimiter() {
 	}
 	m.complete(int(m.backlogCost))
 	m.addPendingCoins(-m.pendingCoinCount)
-	for kind := range admission.WindowKindCount {
+	for kind := range capacity.WindowKindCount {
 		m.releaseCoins(kind, int(m.windowCoinCounts[kind]))
 	}
 	for ; m.queue.activeCount > 0; m.queue.activeCount-- {

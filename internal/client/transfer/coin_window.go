@@ -3,7 +3,7 @@ package transfer
 import (
 	"slices"
 
-	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/capacity"
 	"example.com/lodestone/internal/client/lazymap"
 )
 
@@ -19,10 +19,10 @@ const (
 // A new transfer by datagrams is small, and a repeat ends with its call, so they take no part of a window.
 func (t *transfer) acquireCoins() bool {
 	m := t.manager
-	if t.items != nil || t.isInCoinWindow || t.isRepeat || t.windowKind == admission.WindowLargeNew && !t.usesStream() {
+	if t.items != nil || t.isInCoinWindow || t.isRepeat || t.windowKind == capacity.WindowLargeNew && !t.usesStream() {
 		return true
 	}
-	waiter := admission.CoinWaiter{Owner: m, OnAcquired: func() { m.engine.Config.Host.AfterFunc(0, t.handleCoins) }}
+	waiter := capacity.CoinWaiter{Owner: m, OnAcquired: func() { m.engine.Config.Driver.AfterFunc(0, t.handleCoins) }}
 	if m.engine.Config.Limiter.AcquireCoins(t.windowKind, len(t.intents), &waiter) {
 		t.enterCoinWindow()
 		return true
@@ -71,8 +71,8 @@ func (t *transfer) yieldCoins() bool {
 }
 
 func (t *transfer) selectUndecidedWindow() {
-	if t.windowKind = admission.WindowSmallUndecided; t.usesStream() {
-		t.windowKind = admission.WindowLargeUndecided
+	if t.windowKind = capacity.WindowSmallUndecided; t.usesStream() {
+		t.windowKind = capacity.WindowLargeUndecided
 	}
 }
 
@@ -102,7 +102,7 @@ func (t *transfer) releaseCoins() {
 }
 
 // releaseCoins frees count of the window kind, unless ReleaseLimiter has done so.
-func (m *Manager) releaseCoins(kind admission.WindowKind, count int) {
+func (m *Manager) releaseCoins(kind capacity.WindowKind, count int) {
 	count = min(count, int(m.windowCoinCounts[kind]))
 	m.windowCoinCounts[kind] -= int16(count)
 	m.engine.Config.Limiter.ReleaseCoins(kind, count)

@@ -51,7 +51,7 @@ func (t *transfer) repairProvisionalCoins() {
 		}
 	}
 	if len(ids) > 0 {
-		t.cancelRepair = t.manager.repairs.Repair(ids, 0, nil, func(repair.Report, error) {
+		t.cancelRepair = t.manager.repairs.Repair(ids, 0, nil, func(repair.Result, error) {
 			e.Lock()
 			defer e.Unlock()
 			t.cancelRepair = nil

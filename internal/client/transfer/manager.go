@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/capacity"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/lazymap"
 	"example.com/lodestone/internal/client/ledger"
@@ -29,7 +29,7 @@ type Manager struct {
 	deliveringCount int32
 	// backlogCost, windowCoinCounts and pendingCoinCount are the wallet's parts of the Limiter's backlog, coin windows and pending coins.
 	backlogCost      int16
-	windowCoinCounts [admission.WindowKindCount]int16
+	windowCoinCounts [capacity.WindowKindCount]int16
 	pendingCoinCount int32
 }
 
@@ -45,12 +45,10 @@ type intent struct {
 	isCounted bool
 	// isUndecided means that cost is part of the Limiter's undecided cost. The intent is then in Manager.intents.
 	isUndecided bool
-	// isNew means that this run stored the intent. wasSaved is Result.WasSaved.
-	isNew, wasSaved bool
+	// isNew means that this run stored the intent.
+	isNew bool
 	// storedAt is when this run stored the intent.
 	storedAt time.Duration
-	// earlierHolders holds the servers that had the new record and its AN before the first ballot of a new intent.
-	earlierHolders quorum.Set
 	// serversWithoutRecord holds the servers that have shown this run that they lacked the new record.
 	serversWithoutRecord quorum.Set
 }
@@ -91,6 +89,8 @@ type outcomeOperation struct {
 	pendingCount int
 	// key is the caller's idempotency key, or empty.
 	key string
+	// mayRepay means that the caller can pay change or a refund for the coins that this copy of the wallet saves.
+	mayRepay bool
 }
 
 type waiter struct {
@@ -167,6 +167,10 @@ func (m *Manager) storeIntents(entries []ledger.Entry, o *outcomeOperation, then
 	}
 	last := entries[len(entries)-1].Version
 	m.assignMemos(entries, o.key)
+	//safeguard:false repayment-needs-salted-memo
+	if o.mayRepay {
+		m.saltMemos(entries)
+	}
 	m.markRepeatableIntents(entries)
 	m.engine.Commit(append(entries, o.reservations...), then)
 	m.trackIntent(m.engine.Ledger.FindIntent(last)).cost = cost
@@ -202,7 +206,7 @@ func reportOutcome(pending *intent, outcome Outcome) {
 			continue
 		}
 		o := w.operation
-		o.results[w.index].Outcome, o.results[w.index].WasSaved = outcome, pending.wasSaved
+		o.results[w.index].Outcome = outcome
 		if outcome == OutcomeSaved {
 			outcome = OutcomeAlreadyReceived
 		}

@@ -48,17 +48,13 @@ func (m *Manager) BuildRecreationEntries() []ledger.Entry {
 	return append(entries, ledger.Entry{Kind: ledger.EntryRecreated})
 }
 
-// noteEarlierRecord follows report, of the reply to k, for item. A server that had the item's record and AN before the
-// intent's first ballot got them from a copy of the wallet, under the same key.
-// A ballot that the network has duplicated looks the same, so the result is only a hint.
-func (t *transfer) noteEarlierRecord(item *transferItem, k *rpc.Call, reply *wire.Reply, report *quorum.Report) {
-	pending := item.intent
-	isFirstBallot := pending.isNew && t.passCount == 1
-	if isFirstBallot && pending.entry.IsMemoDerived && reply.WasSpent &&
-		report.Record == item.Record && report.HasNumber && !t.manager.rpc.MayBeDuplicated(k) {
-		pending.earlierHolders = pending.earlierHolders.With(k.Server)
-		//safeguard:replace found-record-is-repeat = pending => = false && pending
-		pending.wasSaved = pending.earlierHolders.Len() >= t.manager.engine.Size.Quorum() && !item.isAdopted()
+// saltMemos gives the derived memo of each intent a random salt. Of the copies of a wallet that receive a coin under
+// one key, only the one whose memo wins then has the coin as newly saved, unless two have drawn the same salt.
+func (m *Manager) saltMemos(intents []ledger.Entry) {
+	for index := range intents {
+		if entry := &intents[index]; entry.IsMemoDerived {
+			m.engine.Config.Seed.SetSalt(&entry.Memo, entry.Version.Next(), m.engine.DrawSecret())
+		}
 	}
 }
 

@@ -116,8 +116,9 @@ func (t *transfer) runPass() {
 		return !p.hasQuorum() && hasOthersToAsk || t.isAbandoned()
 	}
 	p.DefersRetransmission = func() bool { return t.awaitAdmission(p.Retransmit) }
-	if t.usesStream() && m.engine.Config.Fleet.GetLiveStreams != nil {
-		p.PostponesTimeout = t.awaitSlowServers
+	p.PostponesTimeout = func() bool {
+		return t.awaitsQueuedServers() ||
+			t.usesStream() && m.engine.Config.Fleet.GetLiveStreams != nil && t.awaitSlowServers()
 	}
 	switch {
 	case t.isFinalPass:
@@ -167,7 +168,9 @@ func (t *transfer) countAnswer(k *rpc.Call, reply *wire.Reply) {
 	minRoundTrip := t.manager.rpc.GetMinRoundTrip()
 	queueing := elapsed - unqueuedRoundTrips*minRoundTrip
 	isOutage := int(size)-int(t.delays.AbsentCount) < size.PaymentQuorum()
-	p.assumesLoss = queueing < minReplyWait && k.IsFirstDatagram() && !isOverloaded && (p.hasQuorum() || !isOutage)
+	// A reply that lacks votes was delayed by its server's wait for them, and shows no queue.
+	isPrompt := queueing < minReplyWait || reply.LacksVotes
+	p.assumesLoss = isPrompt && k.IsFirstDatagram() && !isOverloaded && (p.hasQuorum() || !isOutage)
 	p.isQueued = queueing >= minReplyWait && !t.usesStream()
 	p.expectedLatency = max(p.expectedLatency, t.manager.rpc.GetFarthestRoundTrip())
 	wait := flow.Backoff{Min: minReplyWait, Max: maxReplyWait}.ComputeDelay(t.quorumPassCount)

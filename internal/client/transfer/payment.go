@@ -39,7 +39,7 @@ const (
 	// Client keeps trying; Resume or the same call again does too.
 	OutcomePending Outcome = iota
 	// OutcomeSaved means that the coin is now owned. It is reported once per version
-	// among all copies of a wallet, except those that share its stored intent or its idempotency key.
+	// among all copies of a wallet, except those that share its stored intent or its memo.
 	OutcomeSaved
 	// OutcomeAlreadyReceived means that this wallet, or a copy of it, credited the coin earlier.
 	OutcomeAlreadyReceived
@@ -58,8 +58,6 @@ func (o Outcome) String() string {
 type Result struct {
 	coin.Version
 	Outcome Outcome
-	// WasSaved means that the coin is saved, and that a copy of the wallet had transferred it under the same key.
-	WasSaved bool
 }
 
 // Send marks coins as sent and, once that is synced, passes their offers to done.

@@ -14,7 +14,7 @@ const (
 	MinPaymentWindow = 2
 	maxPaymentWindow = 64
 	SlotInterval     = 4 * time.Millisecond
-	// The wallets of one admission.Limiter share a window of SharedWindowFactor times that size.
+	// The wallets of one capacity.Limiter share a window of SharedWindowFactor times that size.
 	SharedWindowFactor = 256
 )
 
@@ -34,7 +34,11 @@ func computePathWindow(minRoundTrip time.Duration) int {
 
 // getWindow returns the limit for starting the oldest waiting transfer. One that
 // can absorb no further payment gains nothing by waiting, and has a larger limit.
+// A transfer by TCP needs no admission, so in an overload only this limit bounds its share of the servers' queues.
 func (q *queue) getWindow(minRoundTrip time.Duration) int {
+	if oldest := *q.waiting.At(0); oldest.usesStream() && oldest.manager.rpc.IsOverloaded() {
+		return slowTransferWindow
+	}
 	window := computePathWindow(minRoundTrip)
 	if q.waiting.Len() > 1 {
 		return max(window, MaxWindow)
@@ -69,7 +73,7 @@ func (q *queue) startWaiting() {
 		if int(q.activeCount) >= q.getWindow(minRoundTrip) {
 			return
 		}
-		onAcquired := func() { m.engine.Config.Host.AfterFunc(0, m.handleSlot) }
+		onAcquired := func() { m.engine.Config.Driver.AfterFunc(0, m.handleSlot) }
 		if q.awaitsSlot = !m.engine.Config.Limiter.AcquireSlot(SharedWindowFactor*computePathWindow(minRoundTrip), onAcquired); !q.awaitsSlot {
 			q.startOldest()
 		}

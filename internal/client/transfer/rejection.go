@@ -36,6 +36,10 @@ func (m *Manager) hasReceived(spent coin.Version) bool {
 		return false
 	}
 	tenure := m.engine.Config.Seed.GetTenure(m.engine.Ledger.GetMemo(spent.Coin), held.Version)
+	// A salted memo states no tenure. Without a mark, this wallet has saved the coin, and only a receive has a salt.
+	if tenure == (coin.Tenure{}) && !held.IsRestored {
+		tenure.IsExact = true
+	}
 	return ledger.DeriveFate(spent.Generation, held.Generation, tenure) == ledger.FateClaimed
 }
 

@@ -9,11 +9,12 @@ import (
 )
 
 // ReceiveReserving is Receive that reserves the held versions, atomically with its new intents if it has any.
-func (m *Manager) ReceiveReserving(offers []Offer, held []coin.Version, key string, timeout time.Duration,
-	done func([]Result, error),
+// With mayRepay, a copy of the wallet that uses the same key gets other memos; see saltMemos.
+func (m *Manager) ReceiveReserving(offers []Offer, held []coin.Version, key string, mayRepay bool,
+	timeout time.Duration, done func([]Result, error),
 ) engine.Cancel {
 	o := m.startTransferOperation(timeout, done)
-	o.key, o.reservations = key, appendEntries(nil, ledger.EntryReserved, held)
+	o.key, o.mayRepay, o.reservations = key, mayRepay, appendEntries(nil, ledger.EntryReserved, held)
 	return m.receiveOffers(o, offers, 0)
 }
 

@@ -49,3 +49,17 @@ func (t *transfer) awaitsDistantServers() bool {
 	return t.pass != nil && t.undecidedCount == 0 && t.usesStream() && e.Now() < t.decidedAt+maxDeliveryTime &&
 		(e.Size.All()&^t.answered&^t.pass.unavailable).Len() > int(t.delays.AbsentCount)
 }
+
+// A transmission that needs no admission waits for overloaded servers queueingFactor times the mean queueing of the
+// recent replies, up to maxQueueingTime. The slowest server's queue is much longer than that mean.
+const queueingFactor, maxQueueingTime = 16, 4 * time.Second
+
+// awaitsQueuedServers reports whether the unanswered ballots of t probably wait in the queues of an overloaded fleet.
+// No gate would limit their retransmission, and closing their calls would repair coins that the servers are about to
+// store. Payments also need admission after an outage, when there is no queue.
+func (t *transfer) awaitsQueuedServers() bool {
+	c := t.manager.rpc
+	queueing := c.GetRoundTrip() - unqueuedRoundTrips*c.GetFarthestRoundTrip()
+	return c.Load.NeedsAdmission && t.pass.isAdmitted && (t.usesStream() || t.undecidedCount == 0) &&
+		t.pass.GetSendAge() < min(queueingFactor*queueing, maxQueueingTime)
+}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/lodestone/internal/client/admission"
+	"example.com/lodestone/internal/client/capacity"
 	"example.com/lodestone/internal/client/check"
 	"example.com/lodestone/internal/client/engine"
 	"example.com/lodestone/internal/client/lazymap"
@@ -40,7 +40,7 @@ type transfer struct {
 	isInWindow bool
 	// isInCoinWindow means that the window windowKind counts its coins.
 	isInCoinWindow bool
-	windowKind     admission.WindowKind
+	windowKind     capacity.WindowKind
 	// isLongRun means that it keeps that window for twice minPassCount.
 	isLongRun bool
 	// hasSlowServers means that awaitSlowServers has postponed a timeout.
@@ -185,7 +185,6 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 			item.noteMintReply(k.Server, &k.Request.Ballots[index], isFirstMint)
 			isFirstMint = false
 		}
-		t.noteEarlierRecord(item, k, reply, &reply.Reports[index])
 		item.noteMissingRecord(k, reply, &reply.Reports[index])
 		if item.outcome != OutcomePending {
 			continue
@@ -261,7 +260,7 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		if item.isAdopted() {
 			saved.Kind, saved.Fate = ledger.EntryAdopted, cmp.Or(t.manager.findSentFate(spent, saved.Memo), saved.Fate)
 		}
-		saved.IsNewRecord, saved.WasSaved = t.manager.hasNewRecord(item.intent), item.intent.wasSaved
+		saved.IsNewRecord = t.manager.hasNewRecord(item.intent)
 		return append(entries, saved)
 	}
 	entries = t.manager.appendRejection(entries, item)

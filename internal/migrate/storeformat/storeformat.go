@@ -2,12 +2,12 @@
 // one, which package store defines. Each file and each log batch has its own version, so a directory needs no
 // conversion as a whole: the store converts what it reads, and its checkpoints replace the files that change.
 //
-// # Version 2 (3ef1663, 23ae138, 4fc1787)
+// # Version 2 (v0.2.0, v0.3.0, v0.4.0)
 //
 // The manifest has no migration mark, which reads as set, because the votes are of the earlier voting rules.
 // A metadata entry has the flags 40. Coin entries and segments are valid as they are.
 //
-// # Version 1 (5d13407)
+// # Version 1 (v0.1.0)
 //
 // In addition, tags have 16 bytes, and are read as roots with a memo of 0. Generations in a segment have 4 bytes.
 // There is no stamp, which reads as 0, and no version after the mark of a batch.

@@ -1,4 +1,4 @@
-// Package votes ends the votes that a server stored under the voting rules of 4fc1787 and earlier releases.
+// Package votes ends the votes that a server stored under the voting rules of v0.4.0 and earlier releases.
 // It alone knows those rules. journal/vote-migration.md has the argument for its safety.
 //
 // A server with such data takes a new incarnation, and then answers no wallet and no query until it has:

@@ -8,7 +8,7 @@ import (
 	"example.com/lodestone/internal/treefile"
 )
 
-// NormalizePassphrase returns passphrase as releases up to 23ae138 used it: in NFC, with any line ends.
+// NormalizePassphrase returns passphrase as releases up to v0.3.0 used it: in NFC, with any line ends.
 func NormalizePassphrase(passphrase string) string { return norm.NFC.String(passphrase) }
 
 // ParseUncompressedBackup returns the records in content, the part of a backup of version 1 after its fleet file.

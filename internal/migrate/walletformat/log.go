@@ -145,7 +145,7 @@ func (s *logState) listRecords() Records {
 	remainder := balance.Owned + balance.Sent + balance.Rotating
 	for _, id := range slices.Sorted(maps.Keys(s.operations)) {
 		operation := s.operations[id]
-		r.inferReportState(operation)
+		r.inferResultState(operation)
 		switch operation.Kind {
 		case KindSend:
 			operation.BalanceChange = -operation.countCoins(StatusGone)

@@ -35,10 +35,10 @@ const (
 	StatusInvalid
 )
 
-// The values of Operation.ReportState.
+// The values of Operation.ResultState.
 const (
-	ReportNotDue = iota
-	ReportDue
+	ResultNotDue = iota
+	ResultDue
 	DeliveryDue
 	ResumeDue
 )
@@ -46,7 +46,7 @@ const (
 // The flags of an operation's kind byte.
 const (
 	hasUncertainCount = 0x40
-	hasReportState    = 0x80
+	hasResultState    = 0x80
 )
 
 // requestDigestSize is the size of a request digest, except for that in the key of a command's send.
@@ -68,10 +68,10 @@ type Coin struct {
 	Status byte
 }
 
-// Operation is an item of the history, with the fields and values of 4fc1787.
+// Operation is an item of the history, with the fields and values of v0.4.0.
 type Operation struct {
 	ID                uint64
-	Kind, ReportState byte
+	Kind, ResultState byte
 	// The times are in Unix milliseconds, or 0.
 	Time, ClaimTime               int64
 	Key                           string
@@ -136,35 +136,35 @@ func (f *fieldReader) takeLogOperation(kind byte) *Operation {
 }
 
 func (r *Reader) takeOperation(fields *fieldReader) *Operation {
-	kindByte, state := fields.takeByte(), byte(ReportNotDue)
-	if kindByte&hasReportState != 0 {
+	kindByte, state := fields.takeByte(), byte(ResultNotDue)
+	if kindByte&hasResultState != 0 {
 		state = byte(fields.takeVarint(ResumeDue))
 	}
-	operation := fields.takeLogOperation(kindByte &^ (hasReportState | hasUncertainCount))
-	operation.ReportState, operation.ClaimTime = state, int64(fields.takeVarint(math.MaxInt64))
+	operation := fields.takeLogOperation(kindByte &^ (hasResultState | hasUncertainCount))
+	operation.ResultState, operation.ClaimTime = state, int64(fields.takeVarint(math.MaxInt64))
 	operation.BalanceChange = int(fields.takeVarint(math.MaxUint64))
 	if kindByte&hasUncertainCount != 0 {
 		operation.UncertainCount = int(fields.takeVarint(math.MaxUint32))
 	}
 	requestTerm := "r" + string(append([]byte{operation.Kind}, operation.RequestDigest...))
 	operation.StoredTerms = append([]string{"k" + operation.Key, requestTerm}, UnfinishedTerms...)
-	if kindByte&hasReportState == 0 {
-		r.inferReportState(operation)
+	if kindByte&hasResultState == 0 {
+		r.inferResultState(operation)
 	}
 	return operation
 }
 
-// inferReportState completes an operation whose record has no report state. No command opens a hosted wallet.
-func (r *Reader) inferReportState(operation *Operation) {
+// inferResultState completes an operation whose record has no result state. No command opens a hosted wallet.
+func (r *Reader) inferResultState(operation *Operation) {
 	pattern, isOpen := commandKeyPatterns[operation.Kind], operation.countCoins(StatusOpen) > 0
 	hasCommandKey := !r.IsHost && pattern != nil && pattern.MatchString(operation.Key)
 	switch {
 	case hasCommandKey && operation.Kind == KindReceive && isOpen:
-		operation.ReportState = ResumeDue // Its command may have printed it as pending.
+		operation.ResultState = ResumeDue // Its command may have printed it as pending.
 	case hasCommandKey:
-		operation.ReportState = DeliveryDue
+		operation.ResultState = DeliveryDue
 	case operation.Key == "" && isOpen && operation.Kind != KindSend && operation.Kind != KindRotate:
-		operation.ReportState = ReportDue
+		operation.ResultState = ResultDue
 	}
 	if hasCommandKey && operation.Kind == KindSend {
 		// The pattern admits only hexadecimal digits.

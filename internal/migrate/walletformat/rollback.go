@@ -2,7 +2,7 @@ package walletformat
 
 import "encoding/json"
 
-// RollbackRecord is version 1 of the file wallet.rollback, which 4fc1787 wrote. It has no gap and no database ID.
+// RollbackRecord is version 1 of the file wallet.rollback, which v0.4.0 wrote. It has no gap and no database ID.
 type RollbackRecord struct {
 	Version int `json:"version"`
 	// IsRestoreDue means that the database is an older copy, and that some wallet may not have begun its restore.

@@ -53,8 +53,8 @@ function drawServer(server, statePrefix) {
   Object.assign(item.querySelector("progress"), { hidden: server.state !== "catch_up", value: server.catch_up_progress });
 }
 
-function drawRelays(report) {
-  const items = report.servers.flatMap((server) => (server.relays ?? []).map((relay) => createElement("li", {
+function drawRelays(fleetStatus) {
+  const items = fleetStatus.servers.flatMap((server) => (server.relays ?? []).map((relay) => createElement("li", {
     className: relay.ready ? "good" : "warning",
     textContent: `Server ${server.server}: ${relay.address} is ${relay.ready ? "ready" : "not ready"}, ` +
       `with ${formatCount(relay.subscribers)} subscribers and ${relay.linked_servers} links; ` +
@@ -64,43 +64,43 @@ function drawRelays(report) {
   setChildren("relays", items);
 }
 
-function drawReport(report) {
-  const formatCoins = (count) => (report.is_complete ? "" : "≥ ") + formatCount(count);
-  const problems = report.problems.map(({ is_critical, text }) => ({ className: is_critical ? "bad" : "warning", textContent: text }));
+function drawFleetStatus(fleetStatus) {
+  const formatCoins = (count) => (fleetStatus.is_complete ? "" : "≥ ") + formatCount(count);
+  const problems = fleetStatus.problems.map(({ is_critical, text }) => ({ className: is_critical ? "bad" : "warning", textContent: text }));
   if (problems.length === 0) problems.push({ className: "good", textContent: "Healthy" });
   setChildren("problems", problems.map((properties) => createElement("li", properties)));
-  setText("fleet", report.fleet);
-  setText("serving", `${report.serving_count} of ${report.servers.length}`);
-  setText("fractured", formatCoins(report.fractured_coins));
-  setText("at-risk-label", `Coins under ${report.safe_an_count} ANs`);
-  setText("at-risk", formatCoins(report.at_risk_coins));
-  setText("fenced", formatCoins(report.fenced_coins));
-  setText("rate", report.heal_rate ? formatCount(report.heal_rate) : "–");
-  report.servers.forEach((server) => drawServer(server, ""));
-  drawRelays(report);
-  drawPlot(document.getElementById("plot"), report, "now");
+  setText("fleet", fleetStatus.fleet);
+  setText("serving", `${fleetStatus.serving_count} of ${fleetStatus.servers.length}`);
+  setText("fractured", formatCoins(fleetStatus.fractured_coins));
+  setText("at-risk-label", `Coins under ${fleetStatus.safe_an_count} ANs`);
+  setText("at-risk", formatCoins(fleetStatus.at_risk_coins));
+  setText("fenced", formatCoins(fleetStatus.fenced_coins));
+  setText("rate", fleetStatus.heal_rate ? formatCount(fleetStatus.heal_rate) : "–");
+  fleetStatus.servers.forEach((server) => drawServer(server, ""));
+  drawRelays(fleetStatus);
+  drawPlot(document.getElementById("plot"), fleetStatus, "now");
 }
 
-// Keeps the last report visible without the parts that claim to be current.
-function drawStaleView({ report, receivedAt }) {
+// Keeps the last status visible without the parts that claim to be current.
+function drawStaleView({ fleetStatus, receivedAt }) {
   setText("stale-age", `The figures below are ${formatDuration((Date.now() - receivedAt) / 1000)} old.`);
-  const others = report.servers.filter((server) => server.state === "serving" && server.server !== report.observer).slice(0, OTHER_PAGE_COUNT);
+  const others = fleetStatus.servers.filter((server) => server.state === "serving" && server.server !== fleetStatus.observer).slice(0, OTHER_PAGE_COUNT);
   setChildren("other-pages", others.map((server) => createElement("a", { textContent: `Open server ${server.server}`, href: getPageURL(server) })));
-  report.servers.forEach((server) => drawServer(server, "was "));
+  fleetStatus.servers.forEach((server) => drawServer(server, "was "));
   setText("rate", "–");
   document.getElementById("relay-section").hidden = true;
-  drawPlot(document.getElementById("plot"), report, "last");
+  drawPlot(document.getElementById("plot"), fleetStatus, "last");
 }
 
 async function pollFleet(latest) {
-  const report = await fetch("fleet.json", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) })
+  const fleetStatus = await fetch("fleet.json", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) })
     .then((response) => response.json())
     .catch(() => null);
-  if (report) latest = { report, receivedAt: Date.now() };
+  if (fleetStatus) latest = { fleetStatus, receivedAt: Date.now() };
   setTimeout(pollFleet, POLL_INTERVAL_MS, latest);
-  document.body.className = report ? "" : "stale";
-  document.getElementById("stale").hidden = report !== null;
-  if (report) drawReport(report);
+  document.body.className = fleetStatus ? "" : "stale";
+  document.getElementById("stale").hidden = fleetStatus !== null;
+  if (fleetStatus) drawFleetStatus(fleetStatus);
   else if (latest) drawStaleView(latest);
 }
 

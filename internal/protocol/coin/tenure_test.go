@@ -20,3 +20,23 @@ func TestTenureRoundTripsAndLeavesLabelAndNonce(t *testing.T) {
 		}
 	}
 }
+
+func TestEachSaltGivesAnotherMemoWithTheSameKeyAndNoTenure(t *testing.T) {
+	seed, version := &Seed{1}, Version{Coin: 7, Generation: 3}
+	key := seed.DeriveMemoKey("order")
+	original := NewLabeler(seed.DeriveFindKey()).BuildMemo(version.Coin, key.DeriveNonce(version))
+	memos := map[Memo]bool{}
+	for random := range uint64(2 * SaltCount) {
+		memo := original
+		seed.SetSalt(&memo, version, random)
+		memos[memo] = true
+		tenure := seed.GetTenure(memo, version)
+		if tenure != (Tenure{}) || !key.IsMemoOf(version, memo) || memo.GetLabel() != original.GetLabel() {
+			t.Fatalf("salt %d gives %x with %+v, expected the label and nonce of %x and no tenure",
+				random, memo, tenure, original)
+		}
+	}
+	if len(memos) != 4080 {
+		t.Errorf("the salts give %d memos, expected 4080", len(memos))
+	}
+}

@@ -69,6 +69,18 @@ func TestCatchUpEndsRejoining(t *testing.T) {
 	checkState(t, "no reports", state, makePassing(secondRecord).withPendingRound(1).withFence())
 }
 
+// Among five servers those two peers are more than a recovery quorum can do without.
+func TestOneHolderAndOneLeadingPeerPreventNoRejoining(t *testing.T) {
+	fenced := makePassing(secondRecord).withFence()
+	voter := fenced.withVote(thirdRecord)
+	reports := slices.Concat(voter.repeatReport(21), fenced.repeatReport(1), makePassing(thirdRecord).repeatReport(1),
+		voter.withPendingRound(2).withRejoinedFence().repeatReport(1))
+	state := voter
+	if state.Resolve(thresholds, &Evidence{PeerReports: reports}); !state.Rejoined {
+		t.Errorf("state = %+v, expected one that has rejoined", state)
+	}
+}
+
 func TestRecoverBeyondTheRollbackBound(t *testing.T) {
 	idle, newer, rival := makePassing(secondRecord), makePassing(thirdRecord), makePassing(rivalRecord)
 	fenced, adopted := idle.withFence(), makeAdopted(thirdRecord)

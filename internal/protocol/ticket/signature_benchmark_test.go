@@ -25,7 +25,7 @@ func BenchmarkPairwiseMAC(b *testing.B) {
 	for index := 0; b.Loop(); index++ {
 		mac := key.SignTicket(9, 120, hashClaims(index))
 		for range 2 {
-			if !key.VerifyTicket(9, 120, hashClaims(index), mac) {
+			if !key.verifyTicket(9, 120, hashClaims(index), mac) {
 				b.Fatal("a valid MAC was refused")
 			}
 		}

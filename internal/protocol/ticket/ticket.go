@@ -73,29 +73,46 @@ func (Share) Format(state fmt.State, verb rune) { coin.AuthenticityNumber{}.Form
 
 // DeriveShare returns the share of the owner of version in epoch. The issuer reveals it only with a ticket for version.
 func (k *Key) DeriveShare(epoch quorum.Epoch, version coin.Version) (share Share) {
+	k.WriteShare(&share, epoch, version)
+	return share
+}
+
+// WriteShare is DeriveShare for a target, which derives 13 for each fix. It stores whole words
+// and copies none, because a load that spans two recent stores stalls the processor.
+func (k *Key) WriteShare(share *Share, epoch quorum.Epoch, version coin.Version) {
 	var input [16]byte
 	binary.LittleEndian.PutUint64(input[:], uint64(epoch))
-	binary.LittleEndian.PutUint32(input[8:], uint32(version.Coin))
-	binary.LittleEndian.PutUint32(input[12:], uint32(version.Generation))
+	binary.LittleEndian.PutUint64(input[8:], uint64(version.Coin)|uint64(version.Generation)<<32)
 	low, high := siphash.Hash128(k.shareKey[0], k.shareKey[1], input[:])
 	binary.LittleEndian.PutUint64(share[:], low)
 	binary.LittleEndian.PutUint64(share[8:], high)
-	return share
 }
 
 // GetSecret returns the secret that the issuer sends to the receiver.
 func (k *Key) GetSecret() [32]byte { return k.secret }
 
 // SignTicket returns the MAC of a ticket over claims, a result of Claims.Sum.
-func (k *Key) SignTicket(epoch quorum.Epoch, expiry uint32, claims Digest) (mac MAC) {
-	var buffer [statementSize]byte
-	binary.LittleEndian.PutUint64(mac[:], siphash.Hash(k.ticketKey[0], k.ticketKey[1], appendStatement(buffer[:0], epoch, expiry, claims)))
-	return mac
+func (k *Key) SignTicket(epoch quorum.Epoch, expiry uint32, claims Digest) MAC {
+	statement := NewStatement(epoch, claims)
+	return k.SignStatement(&statement, expiry)
 }
 
-// VerifyTicket reports whether mac is SignTicket of the other arguments. It does not check the expiry.
-func (k *Key) VerifyTicket(epoch quorum.Epoch, expiry uint32, claims Digest, mac MAC) bool {
-	return EqualMACs(k.SignTicket(epoch, expiry, claims), mac)
+// Statement is the encoded input of the MACs of tickets that differ only in their expiries.
+type Statement [statementSize]byte
+
+// NewStatement returns the Statement of tickets over claims in epoch.
+func NewStatement(epoch quorum.Epoch, claims Digest) (statement Statement) {
+	appendStatement(statement[:0], epoch, 0, claims)
+	return statement
+}
+
+// SignStatement is SignTicket without the encoding. It changes statement.
+func (k *Key) SignStatement(statement *Statement, expiry uint32) (mac MAC) {
+	// The expiry shares a word with the start of the digest. See WriteShare.
+	word := binary.LittleEndian.Uint64(statement[8:])
+	binary.LittleEndian.PutUint64(statement[8:], word>>32<<32|uint64(expiry))
+	binary.LittleEndian.PutUint64(mac[:], siphash.Hash(k.ticketKey[0], k.ticketKey[1], statement[:]))
+	return mac
 }
 
 // EqualMACs compares first and second as words, which takes constant time.

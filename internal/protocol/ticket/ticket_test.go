@@ -44,6 +44,16 @@ func TestMACsMatchGoldenVectors(t *testing.T) {
 	}
 }
 
+func TestStatementKeepsNothingOfAnEarlierExpiry(t *testing.T) {
+	c := goldenContent
+	statement := NewStatement(c.epoch, c.getClaims().Sum())
+	for _, c.expiry = range []uint32{math.MaxUint32, 0, 120} {
+		if actual, expected := c.newKey().SignStatement(&statement, c.expiry), c.signTicket(); actual != expected {
+			t.Errorf("the MAC for expiry %d is %x, expected %x", c.expiry, actual, expected)
+		}
+	}
+}
+
 func FuzzTicketVerifiesOnlyItsOwnContent(f *testing.F) {
 	for _, c := range []content{
 		goldenContent, {2, 9, 120, 48211, 7, 5}, {1, 9 + 1<<40, 120, 48211, 7, 5}, {1, 9, 121, 48211, 7, 5},
@@ -54,8 +64,8 @@ func FuzzTicketVerifiesOnlyItsOwnContent(f *testing.F) {
 	mac := goldenContent.signTicket()
 	f.Fuzz(func(t *testing.T, keyByte byte, epoch uint64, expiry, id, generation uint32, tagByte byte) {
 		c := content{keyByte, quorum.Epoch(epoch), expiry, coin.ID(id), coin.Generation(generation), tagByte}
-		if actual := c.newKey().VerifyTicket(c.epoch, c.expiry, c.getClaims().Sum(), mac); actual != (c == goldenContent) {
-			t.Errorf("VerifyTicket of %+v = %t", c, actual)
+		if actual := c.newKey().verifyTicket(c.epoch, c.expiry, c.getClaims().Sum(), mac); actual != (c == goldenContent) {
+			t.Errorf("verifyTicket of %+v = %t", c, actual)
 		}
 	})
 }
@@ -77,7 +87,7 @@ func TestEndorsementVerifiesOnlyItsOwnContent(t *testing.T) {
 		"no omission":    key.VerifyEndorsement(9, hashProposal(0), mac),
 		"other omission": key.VerifyEndorsement(9, hashProposal(0, 1), mac),
 		"other receiver": NewKey([32]byte{2}).VerifyEndorsement(9, digest, mac),
-		"as a ticket":    key.VerifyTicket(9, 0, digest, mac),
+		"as a ticket":    key.verifyTicket(9, 0, digest, mac),
 	} {
 		if isAccepted {
 			t.Errorf("%s: the endorsement was accepted", name)
@@ -98,4 +108,10 @@ func TestLifetimeEndsAtMost30SecondsAfterIssue(t *testing.T) {
 	if lifetime := ComputeLifetime(math.MaxUint32, 0); lifetime != limit {
 		t.Errorf("the lifetime of the highest expiry = %s, expected %s", lifetime, limit)
 	}
+}
+
+// verifyTicket checks mac as a target does.
+func (k *Key) verifyTicket(epoch quorum.Epoch, expiry uint32, claims Digest, mac MAC) bool {
+	statement := NewStatement(epoch, claims)
+	return EqualMACs(k.SignStatement(&statement, expiry), mac)
 }

@@ -21,6 +21,8 @@ const (
 	// backgroundTimeConstant, up to maxBackgroundRatio of its limit.
 	negligibleFactor, maxBackgroundRatio = 4 * minFactor, 16
 	backgroundTimeConstant               = 500 * time.Millisecond
+	// A queue of over backgroundMargin times that one has been lengthened by repairs.
+	backgroundMargin = 1.5
 )
 
 // Allowance is how many coins a target lets its relays have in unanswered fixes. A fix is answered
@@ -31,6 +33,7 @@ type Allowance struct {
 	updatedAt      time.Duration
 	// backgroundRatio is the Load.OwnRatio that this server has without repairs.
 	backgroundRatio float64
+	installer       standingQueue
 }
 
 // NewAllowance returns the initial Allowance.
@@ -51,6 +54,11 @@ func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.
 	isLimiting := heldCount > total
 	cycles := 2 * float64(a.installedCount.Load()) / total
 	ratio := a.discountBackground(load.OwnRatio, now)
+	installerQueueing := a.installer.addSample(load.InstallerQueueing, now)
+	if a.regulator.factor > 1 {
+		// Deferred fixes fill that queue too, and must not take the allowance to its floor.
+		ratio = max(ratio, float64(installerQueueing)/float64(maxOwnQueueing))
+	}
 	if ratio > 1 {
 		// A small allowance is used many times before the queueing shows its effect.
 		cycles = min(cycles, float64(now-a.updatedAt)/float64(load.GetCycle()+queueBuildTime))
@@ -72,8 +80,8 @@ func (a *Allowance) Update(load Load, links *Links, relays quorum.Set, now time.
 func (a *Allowance) discountBackground(ownRatio float64, now time.Duration) float64 {
 	elapsed := float64(now - a.updatedAt)
 	switch weight := min(elapsed/float64(backgroundTimeConstant), 1); {
-	case a.regulator.factor > 1:
-		// Above the first allowance, repairs fill the raised limit, which would hide that the other queue is gone.
+	case a.regulator.factor > 1 && ownRatio > backgroundMargin*a.backgroundRatio:
+		// Repairs fill the raised limit, which would hide that the other queue is gone.
 		a.backgroundRatio *= 1 - weight
 	case ownRatio < a.backgroundRatio:
 		a.backgroundRatio += min(elapsed/float64(quietTimeConstant), 1) * (ownRatio - a.backgroundRatio)

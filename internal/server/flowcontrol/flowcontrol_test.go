@@ -291,3 +291,25 @@ func TestPacerReachesAHighCapacityInAFewCycles(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueInTheSocketLowersTheRate(t *testing.T) {
+	q := pacedQueue{pacer: NewPacer(), capacity: 10 * initialRate, signal: Signal{HasSocketQueue: true}}
+	if q.runFor(2 * time.Second); q.pacer.GetRate() != initialRate*minFactor {
+		t.Errorf("rate = %v beside idle links, expected %v", q.pacer.GetRate(), initialRate*minFactor)
+	}
+}
+
+func TestRepairsAddABoundedDelayToAHighQuietQueueing(t *testing.T) {
+	const quietQueueing = 100 * time.Millisecond
+	var signal Signal
+	links, now := buildLinks(relay.LinkDelay{PeerQueueing: quietQueueing}), time.Duration(0)
+	for ; now < time.Minute; now += tickInterval {
+		signal.Measure(&links, peers, WalletDelay{}, now)
+	}
+	for added, isExcessive := range map[time.Duration]bool{maxAddedQueueing / 2: false, 2 * maxAddedQueueing: true} {
+		links = buildLinks(relay.LinkDelay{PeerQueueing: quietQueueing + added})
+		if ratio := signal.Measure(&links, peers, WalletDelay{}, now).Ratio; ratio > 1 != isExcessive {
+			t.Errorf("ratio = %.2f with %v more queueing, expected above 1: %t", ratio, added, isExcessive)
+		}
+	}
+}

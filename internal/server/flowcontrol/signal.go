@@ -18,10 +18,14 @@ const (
 	baseQueueing   = 4 * time.Millisecond
 	quietFactor    = 5
 	roundTripShare = 4
+	// maxAddedQueueing bounds what repairs add to a high quiet queueing. With more, the wallets' timeouts would expire.
+	maxAddedQueueing = 50 * time.Millisecond
 	// maxOwnQueueing is the limit of a target, and is added for any single server, which a payment can do without.
 	maxOwnQueueing = 35 * time.Millisecond
 	// quietTimeConstant is the time over which the queueing without repairs is averaged.
 	quietTimeConstant = 4 * time.Second
+	// socketQueueRatio shrinks the pacer's rate as fast as any ratio does.
+	socketQueueRatio = 2
 	// batchingDelay covers the ticks and syncs between an action and its effect.
 	batchingDelay = 80 * time.Millisecond
 )
@@ -37,6 +41,8 @@ type Load struct {
 	RoundTrip, Queueing time.Duration
 	// WalletDelay is the time within which nearly all wallets answer, or 0 if that is unknown.
 	WalletDelay time.Duration
+	// InstallerQueueing is how long fixes wait inside this server, which no link shows. A Signal leaves it 0.
+	InstallerQueueing time.Duration
 }
 
 // GetCycle returns the time from the start of a repair, or the forwarding of a fix, until its effects are measured.
@@ -53,6 +59,8 @@ type Signal struct {
 	IsBacklogged bool
 	// IsCatchingUp means that a catch-up fills the bulk class of this server's links, whatever the rate of repairs.
 	IsCatchingUp bool
+	// HasSocketQueue means that requests for repairs wait in the wallets' socket, or overflow it.
+	HasSocketQueue bool
 
 	quietQueueing, measuredAt time.Duration
 	own                       standingQueue
@@ -71,7 +79,8 @@ func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, no
 		peerCount++
 	}
 	load := Load{WalletDelay: wallets.slow, RoundTrip: findQuartile(2, roundTrips[:peerCount]), Queueing: findQuartile(2, linkQueueings[:peerCount])}
-	limit := baseQueueing + quietFactor*s.quietQueueing + load.RoundTrip/roundTripShare
+	limit := baseQueueing + min(quietFactor*s.quietQueueing, s.quietQueueing+maxAddedQueueing) +
+		load.RoundTrip/roundTripShare
 	paymentQueueing := findQuartile(2, paymentQueueings[:peerCount])
 	if s.IsCatchingUp {
 		load.Queueing = paymentQueueing
@@ -85,6 +94,9 @@ func (s *Signal) Measure(links *Links, peers quorum.Set, wallets WalletDelay, no
 	// This server counts too. Otherwise each of seven loaded servers would see only six, and they alone would not slow down.
 	fleetQueueing := findQuartile(3, append(serverQueueings[:peerCount], load.Queueing))
 	load.Ratio = max(float64(fleetQueueing)/float64(limit), float64(ownQueueing)/float64(limit+maxOwnQueueing))
+	if s.HasSocketQueue {
+		load.Ratio = max(load.Ratio, socketQueueRatio)
+	}
 
 	// Every server must reach the same count. Otherwise a few would take their own load for quiet queueing, and starve the others.
 	backloggedCount := 0

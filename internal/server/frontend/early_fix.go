@@ -82,6 +82,10 @@ func (f *Frontend) updateAllowances(
 		heldCount := min(uint64(links[relay].Repair.HeldCoins)+separate.HeldCoins[relay], math.MaxUint32)
 		links[relay].Repair.HeldCoins = uint32(heldCount - min(uint64(count), heldCount))
 	}
+	if f.flow.isPulling {
+		load.InstallerQueueing = max(f.fixes.installerProbe.MeasureDelay(f.fixes.installer, f.config.Network.Now),
+			f.fixes.verifierProbe.MeasureDelay(f.fixes.verifiers.workers, f.config.Network.Now))
+	}
 	operators := (b.view.Serving | separate.Operators) & f.others
 	allowances, f.flow.isPulling = f.flow.allowance.Update(load, links, operators, b.now)
 	if !f.getProgress(b).AcceptsFixes || totalCount > maxDeferredCoins {

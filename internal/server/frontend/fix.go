@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/lodestone/internal/channel"
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
@@ -34,6 +35,8 @@ const (
 type fixPipeline struct {
 	verifiers requestQueue
 	installer *workqueue.Queue
+	// Tick owns the probes.
+	verifierProbe, installerProbe workqueue.Probe
 	// progress is that of the latest Tick. The installer owns deferred.
 	progress atomic.Pointer[Progress]
 	deferred repair.DeferredQueue
@@ -42,6 +45,28 @@ type fixPipeline struct {
 // queueSealedFixes has the verifiers serve requests.
 func (f *Frontend) queueSealedFixes(b *requestBatch, requests []route.Request) {
 	f.queueRequests(b, &f.fixes.verifiers, requests, f.serveSlices)
+}
+
+// serveFix verifies the fix b.request and adds it to b.fixes, or else refuses it.
+func (f *Frontend) serveFix(b *requestBatch, path *route.Route, session *channel.Session) {
+	if !b.view.Serving.Has(f.config.Self) && !f.acceptsEarlyFix(b, path) {
+		b.sealer.AddReply(path, session, &wire.Reply{Op: wire.OpFix, Status: wire.StatusRecovering})
+		return
+	}
+	var fix *repair.Fix
+	if !f.config.Outbox.IsFull() {
+		fix = f.config.Target.VerifyFix(&b.request, b.view, &b.claims)
+	}
+	if fix == nil {
+		b.counters.BusyReplies++
+		b.sealer.AddReply(path, session, &wire.Reply{Op: wire.OpFix, Status: wire.StatusBusy})
+		return
+	}
+	fix.Senders = append(fix.Senders, repair.Sender{Route: *path, Session: *session, CoinCount: len(b.request.Coins)})
+	if len(b.fixes) == 0 || !b.fixes[len(b.fixes)-1].Merge(fix) {
+		b.fixes = append(b.fixes, fix)
+	}
+	b.counters.Requests[wire.OpFix]++
 }
 
 // runInstaller has the installer call decide, which uses the Target, and then install the fixes that it has added to b.decided.
@@ -89,9 +114,10 @@ func (f *Frontend) applyFixes(b *requestBatch) {
 			senders, start = senders[senderCount:], end
 		}
 		fix.Recycle()
+		// A whole batch's replies would outgrow the cache, and the sealer of each pooled b.
+		f.sendOutput(b)
 	}
 	b.decided = fifo.Truncate(b.decided)
-	f.sendOutput(b)
 }
 
 // applyRequests installs the coins of fix from index start up to end, which are those of senders.
@@ -114,12 +140,13 @@ func (f *Frontend) applyRequests(b *requestBatch, fix *repair.Fix, senders []rep
 	results := b.results
 	f.flow.allowance.AddInstalled(len(results))
 	reply := f.buildReply(wire.OpFix, view, now)
+	b.fixReplies.Reset(&reply)
 	b.sealer.Expect(f.config.Random, len(senders))
 	for index := range senders {
 		sender := &senders[index]
 		reply.Results, results = results[:sender.CoinCount], results[sender.CoinCount:]
 		sender.Route.HasPassed = !slices.ContainsFunc(reply.Results, isRefusal)
-		b.sealer.AddReply(&sender.Route, &sender.Session, &reply)
+		b.sealer.AddFixReply(&sender.Route, &sender.Session, b.fixReplies.Encode(reply.Results))
 	}
 }
 

@@ -19,6 +19,8 @@ func (f *Frontend) tickOverload(b *requestBatch) {
 		BallotCount: counters.Requests[wire.OpVote], RefusalCount: counters.BusyReplies,
 		RepairCount: counters.Requests[wire.OpPoll] + counters.Requests[wire.OpCollect] + counters.Requests[wire.OpTicket],
 	}
+	// A pushed repair has no request. A server issues a quorum of tickets for each one that it relays, on average.
+	sample.RepairCount += counters.TicketsIssued / uint64(f.config.Size.Quorum())
 	sample.LacksQuorum = b.view.Serving.Len() < f.config.Size.PaymentQuorum()
 	linkQueueing := make([]time.Duration, 0, coin.MaxServers)
 	for peer := range (b.view.Serving & f.others).Members() {

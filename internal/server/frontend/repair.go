@@ -49,18 +49,20 @@ func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	links, peers := f.config.Relay.GetDelays(), b.view.Serving&f.others
 	separate := f.config.Relays.Summarize(b.now)
 	f.config.Gateway.SetRelays(&separate.Ready, b.now)
-	report := f.config.Gateway.Tick(&b.repairs, f.getGatewayView(b.view), &links, f.flow.isPulling, b.now)
+	// The gate ends a queue that payments cause.
+	f.config.Gateway.SetSocketQueue(f.congestion.HasSocketQueue(b.now) && !f.gate.GetLoad().NeedsAdmission)
+	summary := f.config.Gateway.Tick(&b.repairs, f.getGatewayView(b.view), &links, f.flow.isPulling, b.now)
 	announcement := relaytable.Announcement{
-		Queueing: report.Load.Queueing, Overload: f.flow.overload, ClaimedGroups: report.ClaimedGroups,
+		Queueing: summary.Load.Queueing, Overload: f.flow.overload, ClaimedGroups: summary.ClaimedGroups,
 	}
 	for peer := range peers.Members() {
 		announcement.ServerHeldCoins[peer] = links[peer].Repair.HeldCoins
 	}
-	announcement.Allowances = f.updateAllowances(b, report.Load, &links, &separate)
+	announcement.Allowances = f.updateAllowances(b, summary.Load, &links, &separate)
 	status := wire.RepairStatus{
 		Process: b.view.Processes[f.config.Self], Epoch: b.view.Epoch, Issuers: peers, ServingDelay: servingDelay,
-		Targets: report.Targets, IsBacklogged: report.IsBacklogged || separate.IsBacklogged,
-		LaggingGroups: max(report.LaggingGroups, separate.LaggingGroups),
+		Targets: summary.Targets, IsBacklogged: summary.IsBacklogged || separate.IsBacklogged,
+		LaggingGroups: max(summary.LaggingGroups, separate.LaggingGroups),
 	}
 	for peer := range peers.Members() {
 		status.RoundTrips[peer] = uint8(min(links[peer].RoundTrip/wire.RoundTripUnit, math.MaxUint8))
@@ -72,9 +74,9 @@ func (f *Frontend) tickRepairs(b *requestBatch, servingDelay time.Duration) {
 	allowances := f.config.Relays.Tick(&separate, &announcement, b.now)
 	var allowedCoins int64
 	for peer := range f.others.Members() {
-		status.Allowance, status.HeldCoins = allowances[peer], report.HeldCoins[peer]
-		status.ClaimedGroups = report.ClaimedGroups[peer]
-		f.config.Relay.Announce(peer, report.Load.Queueing, status)
+		status.Allowance, status.HeldCoins = allowances[peer], summary.HeldCoins[peer]
+		status.ClaimedGroups = summary.ClaimedGroups[peer]
+		f.config.Relay.Announce(peer, summary.Load.Queueing, status)
 		allowedCoins += int64(status.Allowance)
 	}
 	f.flow.allowedCoins.Store(allowedCoins)

@@ -46,6 +46,7 @@ type requestBatch struct {
 	claims                         ticket.Claims
 	shares                         channel.Shares
 	sealer                         outbox.Sealer
+	fixReplies                     wire.FixReplyEncoder
 	plaintext                      []byte
 
 	// copies holds the sealed fixes that wait for a verifier, and frames their bytes.
@@ -234,9 +235,8 @@ func (b *requestBatch) rejectMalformed(request *route.Request, header *channel.H
 
 // serveRequest answers a poll or a request for a ticket, queues a fix, and makes a call of anything else.
 func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *channel.Header, session *channel.Session, plaintext []byte) {
-	var err error
-	b.request, err = b.parser.Parse(plaintext)
 	request := &b.request
+	err := b.parser.ParseInto(request, plaintext)
 	if errors.Is(err, wire.ErrUnknownKind) {
 		b.sealer.AddReply(&origin.Route, session, &wire.Reply{Op: request.Op, Status: wire.StatusUnsupported})
 		return
@@ -250,10 +250,14 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 		b.rejectMalformed(origin, header)
 		return
 	}
+	if request.Op == wire.OpFix {
+		f.serveFix(b, &origin.Route, session)
+		return
+	}
 	reply := f.buildReply(request.Op, b.view, b.now)
 	sender := route.Origin{Route: origin.Route, Session: *session, KeyCoin: header.KeyCoin, IsKeyed: header.Kind == channel.KindKeyed, Size: len(origin.Frame)}
 	switch {
-	case !b.view.Serving.Has(f.config.Self) && !f.acceptsEarlyFix(b, &origin.Route):
+	case !b.view.Serving.Has(f.config.Self):
 		reply.Status = wire.StatusRecovering
 	case f.config.Outbox.IsFull():
 		reply.Status = wire.StatusBusy
@@ -278,18 +282,6 @@ func (f *Frontend) serveRequest(b *requestBatch, origin *route.Request, header *
 			b.counters.TicketsIssued++
 		}
 		b.results = reply.Results
-	case request.Op == wire.OpFix:
-		fix := f.config.Target.VerifyFix(request, b.view, &b.claims)
-		if fix == nil {
-			reply.Status = wire.StatusBusy
-			break
-		}
-		fix.Senders = append(fix.Senders, repair.Sender{Route: origin.Route, Session: *session, CoinCount: len(request.Coins)})
-		if len(b.fixes) == 0 || !b.fixes[len(b.fixes)-1].Merge(fix) {
-			b.fixes = append(b.fixes, fix)
-		}
-		b.counters.Requests[request.Op]++
-		return
 	default:
 		b.calls = append(b.calls, f.prepareCall(b, origin.Route, header, session))
 		b.counters.Requests[request.Op]++

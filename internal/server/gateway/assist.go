@@ -55,7 +55,7 @@ func (g *Gateway) countBacklog(lowest priority) (count int) {
 	return count
 }
 
-// measureDrainRate follows the admission of a Tick's repairs. The pacer's rate would not do,
+// measureDrainRate follows the start of a Tick's repairs. The pacer's rate would not do,
 // since stalls, repetitions and the target's room also hold the queues back.
 func (g *Gateway) measureDrainRate(now time.Duration) {
 	a := &g.assistance

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -74,4 +75,32 @@ func TestFloodDoesNotDelayANotice(t *testing.T) {
 			t.Errorf("%+v: the notice took %v, expected at most %v", f, delay, 2*stepTime)
 		}
 	}
+}
+
+// Each of these requests costs four notices.
+func TestNoticesLeaveNoFasterThanTheirRequestsAreServed(t *testing.T) {
+	const walletCount = 2000
+	r := newTestRelay(t)
+	var waiting []*testWallet
+	for range walletCount {
+		w := r.subscribeWallet()
+		w.poll.Recent, w.request.Coins = nil, make([]coin.Version, wire.MaxSmallRepairCoins)
+		r.sendPoll(w)
+		waiting = append(waiting, w)
+	}
+	r.recoverTarget()
+	for range time.Second / tickInterval {
+		r.runFor(tickInterval)
+		queuedCoinCount := r.targets[testTarget].coinCounts[stateQueued]
+		waiting = slices.DeleteFunc(waiting, func(w *testWallet) bool {
+			if len(w.notices) == 0 {
+				return false
+			}
+			requireEqual(t, "the coins that are queued after a tick with a notice", queuedCoinCount, 0)
+			w.request.Collect.Notice = w.notices[0].ID
+			r.sendRequest(w, false)
+			return true
+		})
+	}
+	requireEqual(t, "whether most wallets have a notice", len(waiting) < walletCount/2, true)
 }

@@ -49,8 +49,8 @@ type Output struct {
 	Packets []wire.Packet
 }
 
-// Report is what a Gateway has measured, and what its peers must hear.
-type Report struct {
+// Summary is what a Gateway has measured, and what its peers must hear.
+type Summary struct {
 	Load flowcontrol.Load
 	// Targets holds the servers for which it relays, and HeldCoins counts the coins of its unanswered fixes for each.
 	Targets   quorum.Set
@@ -145,9 +145,16 @@ func New(config Config) *Gateway {
 	}
 }
 
+// SetSocketQueue tells the pacer whether the wallets' socket has a standing queue, which no link shows.
+func (g *Gateway) SetSocketQueue(hasQueue bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.signal.HasSocketQueue = hasQueue
+}
+
 // Tick measures the load, and advances every subscription and repair as far as view, links and the pacer allow.
 // isPulling means that the server's own allowance has lately held fixes back. Calls must not overlap.
-func (g *Gateway) Tick(out *Output, view *View, links *flowcontrol.Links, isPulling bool, now time.Duration) Report {
+func (g *Gateway) Tick(out *Output, view *View, links *flowcontrol.Links, isPulling bool, now time.Duration) Summary {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.signal.IsCatchingUp = !view.Serving.Has(g.self)
@@ -156,16 +163,16 @@ func (g *Gateway) Tick(out *Output, view *View, links *flowcontrol.Links, isPull
 	const steadyFill = 2.0 / 3
 	demand := min((1-g.reach.fill)/(1-steadyFill), 1)
 	g.isPaced, g.isPulling = g.pacer.Update(g.load, demand, now), isPulling
-	g.signal.IsBacklogged = g.isPaced || isPulling
+	g.signal.IsBacklogged = g.isPaced || isPulling || g.signal.HasSocketQueue
 	g.advance(out, view, links, now)
-	report := Report{
+	summary := Summary{
 		Load: g.load, Targets: g.reach.own, IsBacklogged: g.signal.IsBacklogged,
 		LaggingGroups: g.countLaggingGroups(), ClaimedGroups: g.assistance.ownClaims,
 	}
 	for server := range g.size.All().Members() {
-		report.HeldCoins[server] = uint32(g.targets[server].countHeldCoins())
+		summary.HeldCoins[server] = uint32(g.targets[server].countHeldCoins())
 	}
-	return report
+	return summary
 }
 
 // advance does the work of Tick with the pacer's current credits.

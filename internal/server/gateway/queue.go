@@ -130,6 +130,8 @@ type class uint8
 const (
 	classKeyed class = iota
 	classKeyless
+	// classStanding also has the keyed requests that answer a notice. They precede the standing repairs,
+	// so notices leave only as fast as their requests are served.
 	classStanding
 	classCount
 )
@@ -143,7 +145,7 @@ func (s sender) getClass() class {
 
 // repairQueue holds the repairs of one target that have no tickets yet. Its classes get equal shares of the credits.
 type repairQueue struct {
-	requested [classStanding]requestClass
+	requested [classCount]requestClass
 	standing  standingQueue
 	// leads holds the credits that each class has had beyond its share.
 	leads [classCount]float64
@@ -151,28 +153,28 @@ type repairQueue struct {
 
 // pushRequest adds r, whose sender's previous request has previousTag, and returns the finish tag of r.
 func (q *repairQueue) pushRequest(r *repair, previousTag float64) float64 {
-	c := &q.requested[r.sender.getClass()]
+	c := &q.requested[r.class]
 	r.finishTag, c.cost = max(c.virtualTime, previousTag)+r.cost, c.cost+r.cost
 	heap.Push(&c.requests, r)
 	return r.finishTag
 }
 
 func (q *repairQueue) removeRequest(r *repair) {
-	c := &q.requested[r.sender.getClass()]
+	c := &q.requested[r.class]
 	heap.Remove(&c.requests, r.heapIndex)
 	c.cost -= r.cost
 }
 
 // peek returns the requested repair or the subscription whose turn it is, among the allowed kinds, or neither.
 func (q *repairQueue) peek(allowsRequested, allowsStanding bool) (r *repair, s *subscription) {
-	for index := range classStanding {
+	for index := range classCount {
 		requests := q.requested[index].requests
-		if allowsRequested && len(requests) > 0 && (r == nil || q.leads[index] < q.leads[classKeyed]) {
+		if allowsRequested && len(requests) > 0 && (r == nil || q.leads[index] < q.leads[r.class]) {
 			r = requests[0]
 		}
 	}
 	next := q.standing.findNextPriority()
-	if allowsStanding && next != priorityCount && (r == nil || q.leads[classStanding] < q.leads[r.sender.getClass()]) {
+	if allowsStanding && next != priorityCount && (r == nil || q.leads[classStanding] < q.leads[r.class]) {
 		return nil, q.standing.levels[next].At(0).subscription
 	}
 	return r, nil
@@ -187,11 +189,11 @@ func (q *repairQueue) charge(served class, cost float64) {
 	q.leads[served] = cost
 }
 
-// chargeRequest precedes the admission of r, which peek has returned.
+// chargeRequest precedes the start of r, which peek has returned.
 func (q *repairQueue) chargeRequest(r *repair, senderCount int) {
-	c := &q.requested[r.sender.getClass()]
+	c := &q.requested[r.class]
 	c.virtualTime = max(c.virtualTime+r.cost/float64(senderCount), r.finishTag-r.cost)
-	q.charge(r.sender.getClass(), r.cost)
+	q.charge(r.class, r.cost)
 }
 
 func (q *repairQueue) chargeStanding(cost float64) { q.charge(classStanding, cost) }
@@ -201,8 +203,15 @@ func (q *repairQueue) estimateCostAhead(r *repair, senderCount int) float64 {
 	if r.state != stateQueued {
 		return 0
 	}
-	own := &q.requested[r.sender.getClass()]
+	own := &q.requested[r.class]
 	ownCost := min(own.cost, max(r.finishTag-own.virtualTime, 0)*float64(senderCount))
-	otherCost := q.requested[classKeyed].cost + q.requested[classKeyless].cost - own.cost
-	return ownCost + min(ownCost, otherCost) + min(ownCost, float64(q.standing.countUpTo(priorityUncertain)))
+	cost := 0.0
+	for index := range classCount {
+		classCost := q.requested[index].cost
+		if index == classStanding {
+			classCost += float64(q.standing.countUpTo(priorityUncertain))
+		}
+		cost += min(ownCost, classCost)
+	}
+	return cost
 }

@@ -76,6 +76,7 @@ type repair struct {
 	// The fields up to heapIndex belong to a requested repair.
 	path    route.PushPath
 	session channel.Session
+	class   class
 	// cost, finishTag and heapIndex are set in stateQueued.
 	cost, finishTag float64
 	heapIndex       int

@@ -72,6 +72,9 @@ func (g *Gateway) HandleRequest(
 	case !g.canAccept(r):
 		out.addPush(r, &wire.CollectReply{Wait: g.estimateWait(t)})
 	case isNotified:
+		if r.sender.isKeyed() {
+			r.class = classStanding
+		}
 		// The notice has paid for the repair.
 		g.queueRequest(r, flowcontrol.ComputeCost(0, len(r.coins)), now)
 	default:
@@ -83,7 +86,7 @@ func newRequestedRepair(id uint64, request *wire.Request, origin *route.Origin) 
 	return &repair{
 		id: id, session: origin.Session, sender: identifySender(origin), target: request.Target,
 		coins: slices.Clone(request.Coins), holders: request.Collect.Holders, asksAll: request.Collect.AsksAll,
-		roundTrip: request.Collect.RoundTrip,
+		roundTrip: request.Collect.RoundTrip, class: identifySender(origin).getClass(),
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// The host keeps a journal of renewals, so that a later process of this server can reach the
+// The driver keeps a journal of renewals, so that a later process of this server can reach the
 // subscribers. That process does not know which repairs they need. While a wallet's other server
 // still has its subscription, it does nothing. Otherwise it spends a credit on asking for a poll.
 

@@ -36,16 +36,29 @@ func (s *Sealer) AddFrame(path *route.Route, frame []byte) {
 	s.immediate = append(s.immediate, route.Reply{Route: *path, Frame: frame})
 }
 
-// AddReply seals and queues reply.
-func (s *Sealer) AddReply(path *route.Route, session *channel.Session, reply *wire.Reply) {
+func (s *Sealer) sealReply(session *channel.Session, plaintext []byte) []byte {
+	if !session.NeedsNonce() {
+		return session.SealReply(channel.Nonce{}, plaintext)
+	}
 	var nonce channel.Nonce
 	if len(s.unusedNonces) == 0 {
 		s.unusedNonces = s.nonceStorage[:min(max(s.expectedCount, 1), MaxNonceCount)*len(nonce)]
 		s.random.Fill(s.unusedNonces)
 	}
 	s.unusedNonces = s.unusedNonces[copy(nonce[:], s.unusedNonces):]
+	return session.SealReply(nonce, plaintext)
+}
+
+// AddFixReply is AddReply for a result of wire.FixReplyEncoder.
+func (s *Sealer) AddFixReply(path *route.Route, session *channel.Session, plaintext []byte) {
+	//safeguard:replace fix-results-wait-for-sync s.afterSync = append(s.afterSync => s.immediate = append(s.immediate
+	s.afterSync = append(s.afterSync, route.Reply{Route: *path, Frame: s.sealReply(session, plaintext)})
+}
+
+// AddReply seals and queues reply.
+func (s *Sealer) AddReply(path *route.Route, session *channel.Session, reply *wire.Reply) {
 	s.plaintext = reply.Append(s.plaintext[:0])
-	sealed := route.Reply{Route: *path, Frame: session.SealReply(nonce, s.plaintext)}
+	sealed := route.Reply{Route: *path, Frame: s.sealReply(session, s.plaintext)}
 	// Notices and relayed tickets show no state of this server's coins.
 	//safeguard:false replies-wait-for-sync reply.Status == wire.StatusOK
 	if reply.Status == wire.StatusOK && reply.Op != wire.OpPoll && reply.Op != wire.OpCollect {

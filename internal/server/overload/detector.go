@@ -30,11 +30,15 @@ func (d *Detector) ObserveRead(datagramCount int, now time.Duration) {
 	d.backlogEnd.Store(int64(now))
 }
 
+// HasSocketQueue reports whether the socket has a standing queue, behind which the kernel drops datagrams.
+func (d *Detector) HasSocketQueue(now time.Duration) bool {
+	start, end := time.Duration(d.backlogStart.Load()), time.Duration(d.backlogEnd.Load())
+	return start != 0 && end-start > maxQueueing && now-end < maxQueueing
+}
+
 // IsCongested reports whether the socket, or two thirds of the peer links, have a queue.
 // linkQueueing has the queueing delay of each link, and is sorted in place.
 func (d *Detector) IsCongested(linkQueueing []time.Duration, now time.Duration) bool {
-	start, end := time.Duration(d.backlogStart.Load()), time.Duration(d.backlogEnd.Load())
 	slices.Sort(linkQueueing)
-	return start != 0 && end-start > maxQueueing && now-end < maxQueueing ||
-		len(linkQueueing) > 0 && linkQueueing[len(linkQueueing)/3] > maxQueueing
+	return d.HasSocketQueue(now) || len(linkQueueing) > 0 && linkQueueing[len(linkQueueing)/3] > maxQueueing
 }

@@ -29,8 +29,10 @@ const (
 // classBatcher batches the frames of one wire.PeerClass of a link, and sends a ping behind each batch.
 type classBatcher struct {
 	// fullBatches precede batch. Splitting keeps each message below wire.MaxPeerMessageSize.
-	fullBatches         [][]byte
-	batch               []byte
+	fullBatches [][]byte
+	batch       []byte
+	// lastResult is the latest frame if that answers a fix, and otherwise nil.
+	lastResult          []byte
 	flushedAt, pingedAt time.Duration
 	// hasRequests means that the peer has sent requests since its latest ping. The ping behind them sets isPingDue.
 	hasRequests, isPingDue bool
@@ -46,7 +48,11 @@ func (b *classBatcher) appendFrame(frame wire.RelayedFrame) {
 	if len(b.batch) >= maxBatchSize {
 		b.fullBatches, b.batch = append(b.fullBatches, b.batch), nil
 	}
-	b.batch = wire.AppendRelayed(b.batch, frame)
+	b.batch, b.lastResult = wire.AppendRelayedAfter(b.batch, frame, b.lastResult), nil
+	// A request's frame aliases the driver's buffer, and is encrypted.
+	if frame.Kind == wire.RelayedPassedFixReply {
+		b.lastResult = frame.Frame
+	}
 }
 
 func (b *classBatcher) getSize() int { return len(b.fullBatches)*maxBatchSize + len(b.batch) }

@@ -10,7 +10,7 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// Network is the relay's clock and sockets, with the contract of server.Host.
+// Network is the relay's clock and sockets, with the contract of server.Driver.
 type Network interface {
 	Now() time.Duration
 	SendPackets(packets []wire.Packet)

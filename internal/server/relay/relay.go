@@ -18,7 +18,7 @@ const maxPacketFrames = 64
 // FlushInterval is the time between two writes of a busy link. Wake-ups are most of a link's cost.
 const FlushInterval = 20 * time.Millisecond
 
-// RepairBundle is a bundle that declines a notice, or holds the fix of a repair. Envelope.Frame aliases the host's buffer.
+// RepairBundle is a bundle that declines a notice, or holds the fix of a repair. Envelope.Frame aliases the driver's buffer.
 type RepairBundle struct {
 	Header   wire.BundleHeader
 	Endpoint wire.Endpoint
@@ -104,7 +104,7 @@ func (r *Relay) RoutePackets(in *Inbound, packets []wire.Packet, live quorum.Set
 				header, bundle, bundleClient, isInBundle = next, bundle[:0], envelope.Client, next.Declined == 0
 				continue
 			}
-			// A decline has no frame, and a repair one. Later frames are from packets that the host has merged.
+			// A decline has no frame, and a repair one. Later frames are from packets that the driver has merged.
 			isBundled := isInBundle && envelope.Client == bundleClient
 			isInBundle = isInBundle && (!isBundled || header.Repair == 0)
 			switch {

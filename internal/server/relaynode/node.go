@@ -1,6 +1,6 @@
 // Package relaynode is a separate relay as a state machine: a gateway.Gateway for one operator's server, on a machine
 // of its own. It has no coin, AN or ticket key, and stores nothing. Like a server.Node it has no goroutines, sockets
-// or clock: its host calls HandlePackets, HandleServerMessages and Tick, which are safe for concurrent use.
+// or clock: its driver calls HandlePackets, HandleServerMessages and Tick, which are safe for concurrent use.
 package relaynode
 
 import (
@@ -17,6 +17,7 @@ import (
 	"example.com/lodestone/internal/server/entropy"
 	"example.com/lodestone/internal/server/flowcontrol"
 	"example.com/lodestone/internal/server/gateway"
+	"example.com/lodestone/internal/server/overload"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/wire"
 )
@@ -26,8 +27,8 @@ type Config struct {
 	// Operator is the server for which the relay works. Wallets take the relay's word as that server's.
 	Operator coin.ServerIndex
 	Size     quorum.Size
-	// Host has the contract of server.Host. Its peers are all servers, Operator included.
-	Host relay.Network
+	// Driver has the contract of server.Driver. Its peers are all servers, Operator included.
+	Driver relay.Network
 	// Redial, if not nil, ends the backoff of the link to a server that has a new process. It must not block.
 	Redial func(server coin.ServerIndex)
 	// OnActivity, if not nil, follows each step of a repair and each new view. Without those, Tick may be rare.
@@ -41,15 +42,16 @@ type Config struct {
 type Node struct {
 	operator   coin.ServerIndex
 	size       quorum.Size
-	host       relay.Network
+	driver     relay.Network
 	random     entropy.Source
 	onActivity func()
 	// id and key are fresh for each process, so a restart ends every session.
-	id      uint32
-	key     channel.RelayKey
-	gateway *gateway.Gateway
-	links   [coin.MaxServers]*relay.SeparateLink
-	views   viewTracker
+	id         uint32
+	key        channel.RelayKey
+	gateway    *gateway.Gateway
+	links      [coin.MaxServers]*relay.SeparateLink
+	views      viewTracker
+	congestion overload.Detector
 
 	// mutex guards pingedAt, which holds when each of pinged last sent a ping.
 	mutex    sync.Mutex
@@ -70,7 +72,7 @@ type Node struct {
 // New returns the Node for config.
 func New(config Config) *Node {
 	n := &Node{
-		operator: config.Operator, size: config.Size, host: config.Host, redial: config.Redial,
+		operator: config.Operator, size: config.Size, driver: config.Driver, redial: config.Redial,
 		random: entropy.Source{Reader: cmp.Or(config.Random, rand.Reader)},
 	}
 	n.onActivity = config.OnActivity
@@ -83,8 +85,8 @@ func New(config Config) *Node {
 	var seed [32]byte
 	n.random.Fill(seed[:])
 	for server := range n.size.All().Members() {
-		n.links[server] = relay.NewSeparateLink(n.host, func(message []byte, urgent bool) {
-			n.host.SendPeer(server, message, urgent)
+		n.links[server] = relay.NewSeparateLink(n.driver, func(message []byte, urgent bool) {
+			n.driver.SendPeer(server, message, urgent)
 		})
 	}
 	n.gateway = gateway.New(gateway.Config{
@@ -106,7 +108,7 @@ func (f *forwarder) ForwardFixes(target coin.ServerIndex, fixes []wire.RelayedFr
 func (n *Node) HandleServerMessages(from coin.ServerIndex, messages [][]byte) {
 	var out gateway.Output
 	var pings []*wire.Ping
-	now := n.host.Now()
+	now := n.driver.Now()
 	for _, data := range messages {
 		if wire.IsRelayed(data) {
 			var replies []wire.RelayedFrame
@@ -157,7 +159,7 @@ func (n *Node) findLinkedServers(now time.Duration) quorum.Set {
 
 // Tick advances the repairs, and writes to the links. Calls must not overlap.
 func (n *Node) Tick() {
-	now := n.host.Now()
+	now := n.driver.Now()
 	linked := n.findLinkedServers(now)
 	if !linked.Has(n.operator) {
 		n.views.dropView()
@@ -175,9 +177,10 @@ func (n *Node) Tick() {
 		delays[server].Repair.Targets &^= awaited
 	}
 	var out gateway.Output
-	report := n.gateway.Tick(&out, &view.View, &delays, false, now)
+	n.gateway.SetSocketQueue(n.congestion.HasSocketQueue(now))
+	summary := n.gateway.Tick(&out, &view.View, &delays, false, now)
 	n.sendOutput(&out, now)
-	if len(out.Orders)+len(out.Pushes) > 0 || report.HeldCoins != [coin.MaxServers]uint32{} || report.IsBacklogged ||
+	if len(out.Orders)+len(out.Pushes) > 0 || summary.HeldCoins != [coin.MaxServers]uint32{} || summary.IsBacklogged ||
 		awaited != 0 {
 		n.onActivity()
 	}
@@ -186,13 +189,13 @@ func (n *Node) Tick() {
 	hasChanged := status != n.sentStatus
 	n.sentStatus = status
 	for server := range n.size.All().Members() {
-		n.links[server].Announce(report.Load.Queueing, wire.RepairStatus{
-			HeldCoins: report.HeldCoins[server], IsBacklogged: report.IsBacklogged,
-			LaggingGroups: report.LaggingGroups,
+		n.links[server].Announce(summary.Load.Queueing, wire.RepairStatus{
+			HeldCoins: summary.HeldCoins[server], IsBacklogged: summary.IsBacklogged,
+			LaggingGroups: summary.LaggingGroups,
 		}, wire.OverloadStatus{})
 		// An unchanged status shares the write of the ping.
 		if hasChanged || n.links[server].IsPingDue(now) {
-			n.host.SendPeer(server, n.encodeStatus(server, status, view, linked), hasChanged)
+			n.driver.SendPeer(server, n.encodeStatus(server, status, view, linked), hasChanged)
 		}
 		n.links[server].Tick(now)
 	}
@@ -250,7 +253,7 @@ type Status struct {
 // GetStatus returns the current Status.
 func (n *Node) GetStatus() Status {
 	return Status{
-		IsReady: n.isReady.Load(), Linked: n.findLinkedServers(n.host.Now()), Gateway: n.gateway.GetCounts(),
+		IsReady: n.isReady.Load(), Linked: n.findLinkedServers(n.driver.Now()), Gateway: n.gateway.GetCounts(),
 		Polls: n.pollCount.Load(), Collects: n.collectCount.Load(), ForwardedFixes: n.fixCount.Load(),
 		RefusedRequests: n.refusedCount.Load(), MalformedRequests: n.malformedCount.Load(),
 		MalformedServerMessages: n.malformedMessageCount.Load(),

@@ -17,7 +17,7 @@ const (
 	testOperator coin.ServerIndex = 2
 )
 
-// testRelay is a Node and its Host.
+// testRelay is a Node and its Driver.
 type testRelay struct {
 	*Node
 	now      time.Duration
@@ -40,7 +40,7 @@ func (r *testRelay) SendPeer(peer coin.ServerIndex, data []byte, _ bool) {
 // startRelay returns a ready relay.
 func startRelay() *testRelay {
 	r := &testRelay{now: time.Second}
-	r.Node = New(Config{Operator: testOperator, Size: testSize, Host: r})
+	r.Node = New(Config{Operator: testOperator, Size: testSize, Driver: r})
 	r.view = wire.RelayView{
 		Version: 5, Live: testSize.All(), Serving: testSize.All(), Clock: time.Hour, FleetSequence: 1,
 	}

@@ -25,7 +25,8 @@ type batch struct {
 // HandlePackets serves the polls, requests for tickets, fixes and declined notices of wallets' datagrams.
 // It does not retain packets, and forwards nothing else.
 func (n *Node) HandlePackets(packets []wire.Packet) {
-	b := &batch{view: n.views.getView(), now: n.host.Now()}
+	b := &batch{view: n.views.getView(), now: n.driver.Now()}
+	n.congestion.ObserveRead(len(packets), b.now)
 	var bundles []relay.RepairBundle
 	for _, packet := range packets {
 		if packet.Endpoint.Stream != 0 {
@@ -109,7 +110,7 @@ func (n *Node) sendOutput(out *gateway.Output, now time.Duration) {
 	for _, order := range out.Orders {
 		encoded := wire.EncodePeerMessage(order.Request)
 		for issuer := range order.Issuers.Members() {
-			n.host.SendPeer(issuer, encoded, true)
+			n.driver.SendPeer(issuer, encoded, true)
 		}
 	}
 	view, nonces := n.views.getView(), make([]byte, len(out.Pushes)*len(channel.Nonce{}))
@@ -129,6 +130,6 @@ func (n *Node) sendOutput(out *gateway.Output, now time.Duration) {
 		n.addFrame(out, &push.Route, push.Session.SealReply(nonce, plaintext))
 	}
 	if len(out.Packets) > 0 {
-		n.host.SendPackets(out.Packets)
+		n.driver.SendPackets(out.Packets)
 	}
 }

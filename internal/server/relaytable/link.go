@@ -41,7 +41,7 @@ type viewID struct{ process, version uint64 }
 
 // Inbound is all that a relay can ask of a server.
 type Inbound struct {
-	// Fixes are sealed for this server, and alias the host's buffer.
+	// Fixes are sealed for this server, and alias the driver's buffer.
 	Fixes         []route.Request
 	IssueRequests []*wire.IssueRequest
 	// Pings go to Link.HandlePing after the others are handled.

@@ -26,7 +26,7 @@ type Connection struct {
 	Key                    ed25519.PublicKey
 	Address, StatusAddress netip.AddrPort
 	Expiry                 time.Time
-	// Send has the contract of server.Host.SendPeer. Close ends the connection, and must not block.
+	// Send has the contract of server.Driver.SendPeer. Close ends the connection, and must not block.
 	Send  func(message []byte, urgent bool)
 	Close func()
 }

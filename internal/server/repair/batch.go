@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -35,8 +36,14 @@ type checkedCoin struct {
 	entryIndex, coinIndex uint16
 }
 
+// batchBuilder holds the scratch space of buildBatch.
+type batchBuilder struct {
+	unsorted        []checkedCoin
+	keys, spareKeys []uint64
+}
+
 // buildBatch returns a batch of as many of fixes as fit.
-func buildBatch(fixes []*Fix, now time.Duration) *batch {
+func (s *batchBuilder) buildBatch(fixes []*Fix, now time.Duration) *batch {
 	b, coinCount := &batch{sentAt: now}, 0
 	for _, fix := range fixes {
 		if coinCount+len(fix.coins) > wire.MaxCheckedCoins {
@@ -44,7 +51,7 @@ func buildBatch(fixes []*Fix, now time.Duration) *batch {
 		}
 		b.entries, b.waiting, coinCount = append(b.entries, batchEntry{fix, fix.issuers}), b.waiting|fix.issuers, coinCount+len(fix.coins)
 	}
-	unsorted, keys := make([]checkedCoin, 0, coinCount), make([]uint64, 0, coinCount)
+	unsorted, keys := s.unsorted[:0], s.keys[:0]
 	for entryIndex, entry := range b.entries {
 		for coinIndex := range entry.fix.coins {
 			claimed := &entry.fix.coins[coinIndex]
@@ -53,12 +60,44 @@ func buildBatch(fixes []*Fix, now time.Duration) *batch {
 			unsorted = append(unsorted, checkedCoin{version, claimed.ticketed, uint16(entryIndex), uint16(coinIndex)})
 		}
 	}
-	slices.Sort(keys)
+	s.unsorted, s.keys = unsorted, keys
+	s.sortKeys()
 	b.coins = make([]checkedCoin, coinCount)
-	for index, key := range keys {
+	for index, key := range s.keys {
 		b.coins[index] = unsorted[key%wire.MaxCheckedCoins]
 	}
 	return b
+}
+
+// sortKeys radix-sorts s.keys, whose indexes ascend. With slices.Sort, buildBatch takes three times as long.
+func (s *batchBuilder) sortKeys() {
+	var varyingBits uint64
+	for _, key := range s.keys {
+		varyingBits |= key ^ s.keys[0]
+	}
+	s.spareKeys = slices.Grow(s.spareKeys[:0], len(s.keys))[:len(s.keys)]
+	for varyingBits &^= wire.MaxCheckedCoins - 1; varyingBits != 0; {
+		shift := bits.TrailingZeros64(varyingBits)
+		sortByByte(s.spareKeys, s.keys, shift)
+		s.keys, s.spareKeys, varyingBits = s.spareKeys, s.keys, varyingBits&^(0xff<<shift)
+	}
+}
+
+// sortByByte copies keys to sorted, in the stable order of their eight bits from bit shift on.
+func sortByByte(sorted, keys []uint64, shift int) {
+	var offsets [256]int
+	for _, key := range keys {
+		offsets[byte(key>>shift)]++
+	}
+	start := 0
+	for digit, count := range &offsets {
+		offsets[digit], start = start, start+count
+	}
+	for _, key := range keys {
+		offset := &offsets[byte(key>>shift)]
+		sorted[*offset] = key
+		*offset++
+	}
 }
 
 // buildSortKey returns an integer that ends with index, and sorts like wire.GetCheckOrder up to
@@ -83,17 +122,17 @@ func (b *batch) listChecks(checks *[coin.MaxServers][]coin.Version) {
 
 // markRefusals marks the coins at the ascending indexes refused of the check that issuer received.
 func (b *batch) markRefusals(issuer coin.ServerIndex, refused []uint16) {
-	for index, checkIndex := 0, uint16(0); index < len(b.coins) && len(refused) > 0; index++ {
+	for index, askedCount := 0, 0; index < len(b.coins) && len(refused) > 0; index++ {
+		// The issuer was asked about a random half of the coins, so a branch on each would be mispredicted.
 		checked := &b.coins[index]
-		if !checked.ticketed.Has(issuer) {
+		askedCount += int(checked.ticketed >> issuer & 1)
+		if askedCount <= int(refused[0]) {
 			continue
 		}
-		if refused[0] == checkIndex {
-			if refused = refused[1:]; b.entries[checked.entryIndex].fix != nil {
-				claimed := &b.entries[checked.entryIndex].fix.coins[checked.coinIndex]
-				claimed.refused = claimed.refused.With(issuer)
-			}
+		refused = refused[1:]
+		if fix := b.entries[checked.entryIndex].fix; fix != nil {
+			claimed := &fix.coins[checked.coinIndex]
+			claimed.refused = claimed.refused.With(issuer)
 		}
-		checkIndex++
 	}
 }

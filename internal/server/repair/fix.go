@@ -88,20 +88,22 @@ func newFix(request *wire.Request, view *membership.View, claims *ticket.Claims)
 func (f *Fix) verifyTickets(request *wire.Request, claims *ticket.Claims) {
 	var completeIssuers quorum.Set
 	var aggregate ticket.MAC
-	completeDigest := f.hashClaims(claims, nil)
+	complete := ticket.NewStatement(f.view.Epoch, f.hashClaims(claims, nil))
+	var partial ticket.Statement
 	for index := range request.Tickets {
-		presented, digest := &request.Tickets[index], completeDigest
+		presented, statement := &request.Tickets[index], &complete
 		key := f.view.Keys[presented.Issuer]
 		if key == nil || f.issuers.Has(presented.Issuer) {
 			continue
 		}
 		if len(presented.Omitted) > 0 {
-			digest = f.hashClaims(claims, presented.Omitted)
+			partial, statement = ticket.NewStatement(f.view.Epoch, f.hashClaims(claims, presented.Omitted)), &partial
 		}
-		//safeguard:false target-verifies-each-separate-ticket Epoch
+		expected := key.SignStatement(statement, presented.Expiry)
+		//safeguard:false target-verifies-each-separate-ticket expected
 		if request.IsAggregated {
-			aggregate = ticket.AddMAC(aggregate, key.SignTicket(f.view.Epoch, presented.Expiry, digest))
-		} else if !key.VerifyTicket(f.view.Epoch, presented.Expiry, digest, presented.MAC) {
+			aggregate = ticket.AddMAC(aggregate, expected)
+		} else if !ticket.EqualMACs(expected, presented.MAC) {
 			continue
 		}
 		f.issuers, f.expiries[presented.Issuer] = f.issuers.With(presented.Issuer), presented.Expiry
@@ -235,12 +237,9 @@ func (f *Fix) Apply(results []replica.Result, start, end int, coins *store.Store
 		}
 		//safeguard:replace fix-needs-quorum-of-issuers size.Quorum() => size.Quorum()-1
 		if claimed.approved.Len() >= size.Quorum() && !isExpired && !isOtherEpoch {
-			previous := coins.Get(claimed.id)
-			state := previous
-			if result = state.ApplyFix(claimed.record, claimed.number); state != previous {
-				coins.Put(claimed.id, state)
-				outcome.GenerationIncrease += int64(state.Record.Generation - previous.Record.Generation)
-			}
+			var increase coin.Generation
+			result, increase = coins.ApplyFix(claimed.id, claimed.record, claimed.number)
+			outcome.GenerationIncrease += int64(increase)
 			outcome.TicketAge = max(ticket.TTL-(f.deadline-now), 1)
 		}
 		results = append(results, result)

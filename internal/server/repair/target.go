@@ -22,7 +22,7 @@ const (
 	maxPendingCoins = 3 << 17
 )
 
-// PeerSender sends a message to a peer, with the contract of server.Host.
+// PeerSender sends a message to a peer, with the contract of server.Driver.
 type PeerSender interface {
 	SendPeer(peer coin.ServerIndex, message []byte, urgent bool)
 }
@@ -41,8 +41,9 @@ type Target struct {
 	queued []*Fix
 	// batches holds those that wait for an issuer, oldest first.
 	batches []*batch
-	// checks is scratch space.
-	checks [coin.MaxServers][]coin.Version
+	// builder and checks are scratch space.
+	builder batchBuilder
+	checks  [coin.MaxServers][]coin.Version
 }
 
 // NewTarget returns the Target of server self. firstID is random, so that replies to an earlier process match no batch.
@@ -61,7 +62,7 @@ func (t *Target) DeriveShares(shares *channel.Shares, header *channel.Header, vi
 		if view.Keys[issuer] == nil {
 			return false
 		}
-		shares.Values[issuer] = view.Keys[issuer].DeriveShare(view.Epoch, shares.Version)
+		view.Keys[issuer].WriteShare(&shares.Values[issuer], view.Epoch, shares.Version)
 	}
 	return true
 }
@@ -101,7 +102,7 @@ func (t *Target) sendQueued(now time.Duration) {
 		fixes, t.queued, t.sentAt = t.queued, make([]*Fix, 0, len(t.queued)), now
 	}
 	for len(fixes) > 0 {
-		b := buildBatch(fixes, now)
+		b := t.builder.buildBatch(fixes, now)
 		fixes = fixes[len(b.entries):]
 		issuers := b.waiting
 		t.nextID++

@@ -46,7 +46,7 @@ func NewDirect(endpoint wire.Endpoint, client uint32, maxFrameSize int) Route {
 // IsRelayed reports whether a peer relayed the request.
 func (r *Route) IsRelayed() bool { return r.Kind >= PeerGroup }
 
-// Request is a frame for this server. Frame aliases the host's buffer.
+// Request is a frame for this server. Frame aliases the driver's buffer.
 type Request struct {
 	Route Route
 	Frame []byte

@@ -31,6 +31,9 @@ const (
 	// Each proposes a remaining vote again after repeatDelay, at most maxRepeatCount times, since its ballots may wait in other servers' queues.
 	repeatDelay    = CoordinatorCount * BackupDelay
 	maxRepeatCount = 4
+	// An overload adds overloadProposalDelay to both delays. The earlier batch or its certificate then probably waits
+	// in a queue, which each further proposal of the same votes would lengthen.
+	overloadProposalDelay = 2 * time.Second
 )
 
 // certifier confirms votes in batches. A coordinator proposes its own votes,
@@ -123,7 +126,7 @@ func (c *certifier) tick(s *step.Step) {
 	if s.Now < c.nextBatchAt && c.votes.Len() < wire.MaxRequestCoins && len(c.expedited) == 0 {
 		return
 	}
-	minAge := minProposalAge + time.Duration(min(c.rank, CoordinatorCount-1))*c.computeBackupDelay()
+	minAge := minProposalAge + time.Duration(min(c.rank, CoordinatorCount-1))*c.computeBackupDelay(s.Now)
 	ids := c.expedited
 	c.expedited = nil
 	for c.votes.Len() > 0 && s.Now-c.votes.At(0).votedAt >= minAge {
@@ -135,8 +138,18 @@ func (c *certifier) tick(s *step.Step) {
 }
 
 // computeBackupDelay returns the time in which the coordinator of the previous rank probably confirms a vote.
-func (c *certifier) computeBackupDelay() time.Duration {
-	return BackupDelay + certificateRoundTrips*c.replies.quorumDelay
+func (c *certifier) computeBackupDelay(now time.Duration) time.Duration {
+	return BackupDelay + c.estimateCertificateDelay(now)
+}
+
+// estimateCertificateDelay returns what the links and queues add to the time from a proposal to its certificate.
+func (c *certifier) estimateCertificateDelay(now time.Duration) time.Duration {
+	delay := certificateRoundTrips * c.replies.quorumDelay
+	//safeguard:false load-overload-delays-further-proposals
+	if c.load.isOverloaded(now) {
+		delay += overloadProposalDelay
+	}
+	return delay
 }
 
 // proposeVotes starts a batch for those of ids that still have a vote.
@@ -156,7 +169,7 @@ func (c *certifier) proposeVotes(s *step.Step, ids []coin.ID, repeatCount int) {
 	if repeatCount == 0 {
 		c.nextBatchAt = s.Now + ProposalInterval
 	}
-	dueAt := s.Now + repeatDelay + certificateRoundTrips*c.replies.quorumDelay
+	dueAt := s.Now + repeatDelay + c.estimateCertificateDelay(s.Now)
 	c.startBatch(s, proposals, false).repeat = repeatedBatch{ids, repeatCount, dueAt}
 }
 

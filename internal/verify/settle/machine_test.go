@@ -19,7 +19,7 @@ const (
 	journalInterval = 500 * time.Millisecond
 )
 
-// machine is one server's disk and process. It implements server.Host.
+// machine is one server's disk and process. It implements server.Driver.
 type machine struct {
 	world     *world
 	index     coin.ServerIndex
@@ -60,7 +60,7 @@ func (m *machine) runNode() {
 	}
 	identityKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	node, err := server.NewNode(server.Config{
-		Self: m.index, Size: fleetSize, ChannelKey: w.channelKey, Store: m.store, Host: m, Random: rand.NewChaCha8(seed), Logger: newServerLogger(m),
+		Self: m.index, Size: fleetSize, ChannelKey: w.channelKey, Store: m.store, Driver: m, Random: rand.NewChaCha8(seed), Logger: newServerLogger(m),
 		IdentityKey: identityKey, ListIdentityKeys: func(coin.ServerIndex) []ed25519.PublicKey {
 			return []ed25519.PublicKey{identityKey.Public().(ed25519.PublicKey)}
 		},

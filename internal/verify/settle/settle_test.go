@@ -305,3 +305,13 @@ func TestWipeAfterTwoRebootsOfAllServersSettlesWithinTheTarget(t *testing.T) {
 	}
 	checkSettleTime(t, load)
 }
+
+// In these workloads, payments need admission after an outage. Waiting for a queue then delayed the lost ballots.
+func TestAdmissionWithoutAQueueDelaysNoRepair(t *testing.T) {
+	for _, seed := range []int64{52020, 52066, 52122} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			checkSettleTime(t, workload.Generate(seed))
+		})
+	}
+}

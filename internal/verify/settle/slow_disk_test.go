@@ -27,8 +27,9 @@ func TestPaymentsAwaitNoSlowDiskThatAQuorumCanSpare(t *testing.T) {
 	}
 	r.schedulePayments()
 	r.runUntil(warmUpTime + noticeTime)
-	if longest := slices.Max(r.paymentLatencies); longest < syncDelay*time.Millisecond/2 {
-		t.Fatalf("the slowest payment after the faults took %v, expected an effect of the slow disks", longest)
+	// The 19 running servers would otherwise decide each payment without locks.
+	if counts := r.machines[10].node.GetStatus().Counters; counts.Locks <= counts.Votes/2 {
+		t.Fatalf("a server locked %d of %d votes, expected most, as an effect of the slow disks", counts.Locks, counts.Votes)
 	}
 	r.paymentLatencies = nil
 	queryCount := r.machines[10].node.GetStatus().Counters.Queries

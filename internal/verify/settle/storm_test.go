@@ -181,7 +181,8 @@ func TestStormGetsAShareOfASaturatedTarget(t *testing.T) {
 	t.Parallel()
 	s := newStorm(t, 30_000)
 	s.machines[stormTarget].withholdTime(0.68)
-	if result := s.measureHeal(); result.healTime > 15*time.Second {
-		t.Errorf("healed in %v, expected at most 15 s", result.healTime)
+	if result := s.measureHeal(); result.healTime > 15*time.Second || result.paymentP99 > 250*time.Millisecond {
+		t.Errorf("healed in %v with a payment p99 of %v, expected at most 15 s and 250 ms",
+			result.healTime, result.paymentP99)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// wallet is one wallet's log and process. It implements client.Host.
+// wallet is one wallet's log and process. It implements client.Driver.
 type wallet struct {
 	world   *world
 	id      uint32
@@ -88,7 +88,7 @@ func (o *wallet) passesNAT(server coin.ServerIndex) bool {
 func (o *wallet) buildConfig() client.Config {
 	keys := slices.Repeat([]hpke.PublicKey{o.world.channelKey.PublicKey()}, int(fleetSize))
 	return client.Config{
-		Fleet: &client.Fleet{Size: fleetSize, ChannelKeys: keys}, Seed: o.seed, Host: o, ID: o.id,
+		Fleet: &client.Fleet{Size: fleetSize, ChannelKeys: keys}, Seed: o.seed, Driver: o, ID: o.id,
 		Random: o.world.secrets, Observer: tracer{o},
 		DisablePollSpread: o.isSleeper || o.pollsAtOnce,
 	}

@@ -9,56 +9,80 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// wipeResult describes the time since the wipe of stormTarget.
-type wipeResult struct {
-	healedShare float64
-	// dropsPerWallet counts what the full queues of all servers have dropped.
-	requestsPerWallet, dropsPerWallet float64
-}
+// wipe is the loss of every coin on stormTarget, under idle wallets.
+type wipe struct{ *world }
 
-// measureWipe wipes stormTarget under walletCount idle wallets, and runs for duration or until all coins are healed.
-// The servers are slowed from the wipe on, so that a few thousand wallets stand for millions.
-func measureWipe(t *testing.T, walletCount int, duration time.Duration) (result wipeResult) {
-	const coinsPerWallet, slowdown = 4, 200
+// newWipe returns a wipe at its start. The servers get limits only then, so that a few thousand wallets stand for
+// millions.
+func newWipe(t *testing.T, size scale, limits capacity) wipe {
 	load := &workload.Workload{
-		Seed:    1,
+		Seed:    *firstSeed,
 		Network: workload.Network{RoundTrip: 2},
 		Faults:  []workload.Fault{{Kind: workload.Wipe, Servers: []int{stormTarget}, Duration: 0.5}},
 	}
-	limits := &capacity{slowdown: 1, syncTime: time.Millisecond, socketLimit: 50}
-	w := newWorld(t, load, scale{walletCount, coinsPerWallet}, limits)
+	initialLimits := limits
+	initialLimits.slowdown = 1
+	w := newWorld(t, load, size, &initialLimits)
 	w.runUntil(warmUpTime)
-	limits.slowdown, w.overflowCount, w.requestCounts = slowdown, 0, [wire.OpCount]int{}
+	*w.capacity, w.overflowCount, w.requestCounts = limits, 0, [wire.OpCount]int{}
 	w.scheduleFault(0)
-	for w.now < warmUpTime+duration && result.healedShare < 1 {
-		w.runUntil(w.now + time.Second)
-		healedCount := 0
-		for id := range w.coins {
-			if w.machines[stormTarget].store.Get(coin.ID(id)).HasNumber {
-				healedCount++
-			}
-		}
-		result.healedShare = float64(healedCount) / float64(len(w.coins))
-	}
-	if w.disruptionCount == 0 {
+	w.runUntil(w.now + time.Second)
+	if w.disruptionCount == 0 || (wipe{w}).computeHealedShare() > 0.1 {
 		t.Fatal("the wipe did not take effect")
 	}
-	for _, count := range w.requestCounts {
-		result.requestsPerWallet += float64(count) / float64(walletCount)
-	}
-	result.dropsPerWallet = float64(w.overflowCount) / float64(walletCount)
-	t.Logf("%d wallets after %v: %+v", walletCount, w.now-warmUpTime, result)
-	return result
+	return wipe{w}
 }
 
-// This is an expected failure: twice the wallets should take twice the time, but their retries saturate the servers.
-func TestWipeUnderManyWalletsEndsInCongestionCollapse(t *testing.T) {
+func (w wipe) computeHealedShare() float64 {
+	healedCount := 0
+	for id := range w.coins {
+		if w.machines[stormTarget].store.Get(coin.ID(id)).HasNumber {
+			healedCount++
+		}
+	}
+	return float64(healedCount) / float64(len(w.coins))
+}
+
+// requireHealedShare runs w until share of the coins are healed, which must take at most limit from the wipe.
+func (w wipe) requireHealedShare(share float64, limit time.Duration) {
+	for w.computeHealedShare() < share && w.now < warmUpTime+limit {
+		w.runUntil(w.now + time.Second)
+	}
+	requestCount := 0
+	for _, count := range w.requestCounts {
+		requestCount += count
+	}
+	healedShare := w.computeHealedShare()
+	w.t.Logf("%d wallets after %v: %.1f%% healed, with %d requests and %d drops for each wallet", len(w.wallets),
+		w.now-warmUpTime, 100*healedShare, requestCount/len(w.wallets), w.overflowCount/len(w.wallets))
+	if healedShare < share {
+		w.t.Fatalf("expected %.0f%% healed within %v", 100*share, limit)
+	}
+}
+
+// The pacers' first notices already overload these servers, whose sockets are too small to show a queue.
+// The retries of 6,000 wallets once kept them saturated, with a fifth of the coins healed after 40 s.
+func TestWipeThatOverloadsTheRelaysHeals(t *testing.T) {
 	t.Parallel()
-	const walletCount, healTime = 3000, 20 * time.Second
-	if control := measureWipe(t, walletCount, healTime); control.healedShare < 1 {
-		t.Fatalf("%d wallets: %+v after %v, expected all coins healed", walletCount, control, healTime)
+	for walletCount, limit := range map[int]time.Duration{3000: 20 * time.Second, 6000: 50 * time.Second} {
+		w := newWipe(t, scale{walletCount, 4}, capacity{slowdown: 200, syncTime: time.Millisecond, socketLimit: 50})
+		w.requireHealedShare(1, limit)
+		if w.overflowCount == 0 {
+			t.Errorf("no socket overflowed under %d wallets", walletCount)
+		}
 	}
-	if result := measureWipe(t, 2*walletCount, 2*healTime); result.healedShare > 0.5 || result.dropsPerWallet < 5 {
-		t.Errorf("%d wallets: %+v, expected a collapse; if that is fixed, remove the known issue", 2*walletCount, result)
+}
+
+func TestWipeHealsAfterATemporarySlowdown(t *testing.T) {
+	t.Parallel()
+	const slowdown, extraSlowdown, slowTime = 100, 5, 8 * time.Second
+	w := newWipe(t, scale{10_000, 12}, capacity{slowdown: slowdown, syncTime: time.Millisecond, socketLimit: 250})
+	w.requireHealedShare(0.15, 20*time.Second)
+	w.capacity.slowdown, w.overflowCount = extraSlowdown*slowdown, 0
+	w.runUntil(w.now + slowTime)
+	if w.overflowCount == 0 {
+		t.Fatal("no socket overflowed during the slowdown")
 	}
+	w.capacity.slowdown = slowdown
+	w.requireHealedShare(1, 75*time.Second)
 }

@@ -17,7 +17,7 @@ type application struct {
 	world   *world
 	wallets []*operationWallet
 	orders  []*order
-	checker reportChecker
+	checker resultChecker
 	counts  OperationCounts
 	// values is nil if every coin is worth 1. No receive is then all or nothing.
 	values coin.ValueTable
@@ -46,6 +46,8 @@ type order struct {
 	restoreIDs map[string]client.RestoreID
 	// isReceiveUnknown means that the payee has answered that a gap may hide such a receive.
 	isReceiveUnknown bool
+	// hasOnlyTerms means that every receive of the payment is all or nothing, under one key.
+	hasOnlyTerms bool
 }
 
 // receiveMode is how a payment is presented.
@@ -61,14 +63,19 @@ func (app *application) addOrder(payer, payee *operationWallet, request operatio
 		return
 	}
 	o := &order{name: fmt.Sprint("order-", len(app.orders)), payer: payer, payee: payee, request: request}
+	app.startOrder(o, hasKey)
+}
+
+// startOrder submits the new order o, whose payer is running.
+func (app *application) startOrder(o *order, hasKey bool) {
 	o.restoreIDs = map[string]client.RestoreID{}
 	if hasKey {
-		o.request.Key, o.request.RestoreID = o.name, payer.run.client.GetGap().RestoreID
+		o.request.Key, o.request.RestoreID = o.name, o.payer.run.client.GetGap().RestoreID
 	} else {
 		o.request.IsDeferred, o.request.Destination = true, o.name
 	}
 	app.orders = append(app.orders, o)
-	app.submitOrder(o, payer)
+	app.submitOrder(o, o.payer)
 }
 
 // submitOrder makes or repeats the request of o on a, which is its payer or that one's twin.
@@ -116,7 +123,9 @@ func deriveOffers(a *operationWallet, result operation.Result) []client.Offer {
 func (app *application) drawReceiveMode(o *order) receiveMode {
 	modes := []receiveMode{{key: "a-" + o.name}, {key: "a-" + o.name},
 		{key: "b-" + o.name}, {}, {}, {isDeferred: true}}
-	if o.id%2 == 0 {
+	if o.hasOnlyTerms {
+		modes = modes[:1]
+	} else if o.id%2 == 0 {
 		modes = modes[:3]
 	}
 	mode := modes[app.world.random.IntN(len(modes))]
@@ -165,7 +174,7 @@ func (app *application) markReported(a *operationWallet, ids []uint64) {
 	if len(ids) == 0 || !app.isSettling && app.world.drawPercent(30) {
 		return
 	}
-	a.runCall(func(m *operation.Machine, wake func()) *operation.Call { return m.StartReport(ids, wake) },
+	a.runCall(func(m *operation.Machine, wake func()) *operation.Call { return m.StartMarkReported(ids, wake) },
 		func(_ operation.Result, err error) { app.checker.checkError(err) })
 }
 

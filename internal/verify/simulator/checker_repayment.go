@@ -10,7 +10,7 @@ import (
 )
 
 // sumValues returns what the selected coins are worth, by the application's table and not by their own values.
-func (c *reportChecker) sumValues(coins []operation.Coin, isSelected func(operation.Coin) bool) (amount int) {
+func (c *resultChecker) sumValues(coins []operation.Coin, isSelected func(operation.Coin) bool) (amount int) {
 	for _, item := range coins {
 		if item.Value != c.application.getValue(item.Coin) {
 			c.failf("an operation gives coin %d the value %d", item.Coin, item.Value.GetAmount())
@@ -25,7 +25,7 @@ func (c *reportChecker) sumValues(coins []operation.Coin, isSelected func(operat
 func isSaved(item operation.Coin) bool { return item.Status == operation.StatusSaved }
 
 // checkPaymentAmount requires that the payment of o is worth what its request accepts.
-func (c *reportChecker) checkPaymentAmount(o *order) {
+func (c *resultChecker) checkPaymentAmount(o *order) {
 	amount := 0
 	for _, offer := range o.offers {
 		amount += c.application.getValue(offer.Coin).GetAmount()
@@ -38,9 +38,17 @@ func (c *reportChecker) checkPaymentAmount(o *order) {
 	}
 }
 
+// repayment is a stored change or refund.
+type repayment struct {
+	receiveID uint64
+	versions  []coin.Version
+	// memo is the result of findSaltedMemo for the coin that was paid for.
+	memo coin.Memo
+}
+
 // observeRepayment judges send, a durable change or refund among the records of a. All that any copy of a wallet has
-// ever stored for one transfer must be the same payment, which can be claimed only once.
-func (c *reportChecker) observeRepayment(a *operationWallet, records []*operation.Record, send *operation.Record) {
+// ever stored for one transfer must be the same payment of the same receive, which can be claimed only once.
+func (c *resultChecker) observeRepayment(a *operationWallet, records []*operation.Record, send *operation.Record) {
 	receive := findRecord(records, send.Repayment.LinkedID)
 	if receive == nil || receive.Repayment.LinkedID != send.ID || receive.IsPendingTransfer() {
 		c.failf("%v stored the repayment %d, which is not the only one of a decided receive", a.index, send.ID)
@@ -64,15 +72,37 @@ func (c *reportChecker) observeRepayment(a *operationWallet, records []*operatio
 			continue
 		}
 		a.world.checker.checkSavedFor(a.index, item.Next())
-		if earlier, isRepaid := c.repayments[item.Version]; isRepaid && !slices.Equal(earlier, versions) {
-			c.failf("%v paid back both %v and %v for %v", a.index, earlier, versions, item.Version)
+		earlier, isRepaid := c.repayments[item.Version]
+		memo := findSaltedMemo(a, item.Version)
+		switch {
+		case !isRepaid:
+			c.repayments[item.Version] = repayment{receive.ID, versions, memo}
+		case earlier.receiveID == receive.ID && slices.Equal(earlier.versions, versions):
+		case earlier.receiveID != receive.ID && receive.Key != "" && memo != coin.Memo{} && memo == earlier.memo:
+			c.application.counts[countEqualSalts]++
+		default:
+			c.failf("%v paid back both %v in receive %d and %v in receive %d for %v", a.index,
+				earlier.versions, earlier.receiveID, versions, receive.ID, item.Version)
 		}
-		c.repayments[item.Version] = versions
 	}
 }
 
+// findSaltedMemo returns the memo of the latest intent of a to spend version, or zero unless that has a salt.
+func findSaltedMemo(a *operationWallet, version coin.Version) coin.Memo {
+	seed := a.index.getSeed()
+	for _, entry := range slices.Backward(slices.Concat(a.batches...)) {
+		if entry.Kind == client.EntryIntent && entry.Version == version {
+			if seed.GetTenure(entry.Memo, version.Next()) != (coin.Tenure{}) {
+				break
+			}
+			return entry.Memo
+		}
+	}
+	return coin.Memo{}
+}
+
 // checkRefusal reports whether err is a refusal that an all-or-nothing receive of o in a may get.
-func (c *reportChecker) checkRefusal(o *order, a *operationWallet, err error) bool {
+func (c *resultChecker) checkRefusal(o *order, a *operationWallet, err error) bool {
 	switch {
 	case errors.Is(err, operation.ErrNoChange):
 		c.application.counts[countRefusedChange]++
@@ -87,7 +117,7 @@ func (c *reportChecker) checkRefusal(o *order, a *operationWallet, err error) bo
 
 // checkKeptAmount requires that the final result of request, an all-or-nothing receive in a, keeps its price or
 // nothing. It may keep more only if it says so, and has a reason.
-func (c *reportChecker) checkKeptAmount(a *operationWallet, request operation.Request, result operation.Result) {
+func (c *resultChecker) checkKeptAmount(a *operationWallet, request operation.Request, result operation.Result) {
 	counts := &c.application.counts
 	kept, expected := c.sumValues(result.Coins, isSaved), 0
 	if total := c.sumValues(result.Coins, nil); kept == total && request.Price == 0 {
@@ -116,7 +146,7 @@ func (c *reportChecker) checkKeptAmount(a *operationWallet, request operation.Re
 
 // checkValues requires that the balance of each wallet is the value of its coins, that none
 // is still reserved, and that the wallets together hold the value of every minted coin once.
-func (c *reportChecker) checkValues() {
+func (c *resultChecker) checkValues() {
 	checker, supply, total := &c.application.world.checker, 0, 0
 	for _, a := range c.application.wallets {
 		amounts, _ := a.run.client.GetAmounts()

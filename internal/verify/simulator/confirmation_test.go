@@ -36,3 +36,22 @@ func TestSavedCoinIsRepairedWhileAnotherOfItsTransferIsPending(t *testing.T) {
 		wipe(s7), start(s7), awaitStates(repeatState("A2", 7)+" A2? down").onCoin(1),
 		awaitStates(repeatState("A2", 8)+" down").onCoin(1)))
 }
+
+func TestDroppedVoteConfirmsNothingWithoutAFastQuorum(t *testing.T) {
+	const voters = allOf5 &^ s4
+	trace := newWalletTrace("dropped_vote_without_fast_quorum",
+		// A's last report from S4 is a vote that round 1 drops.
+		drop(kindPropose|kindQuery, allOf5, allOf5), dropRequests(voters), pay(walletP, walletA),
+		awaitStates("P1 P1 P1 P1 P1>A"), wait(settleTime), dropRequests(s4),
+		closeRound(allOf5), query(allOf5, allOf5), expectStates("P1/1 P1/1 P1/1 P1/1 P1/1"),
+		// A sees only two of the four votes that decide round 1.
+		drop(kindWalletReply, s0|s1, allOf5), allow(kindWalletRequest, allOf5, voters),
+		awaitStates("P1/1>A P1/1>A P1/1>A P1/1>A P1/1"), query(voters, allOf5), awaitStates("A2 A2 A2 A2 P1/1"),
+		// It saves the coin on the reports of holders, which do not show the round of the decision.
+		allow(kindWalletReply, allOf5, allOf5), operate(actionReceiveAgain, walletA), awaitOutcome(walletA, "saved"),
+		expectStates("A2 A2 A2 A2 P1/1"),
+		healNetwork(), awaitStates("A2 A2 A2 A2 A2"))
+	for trace.Seed = range 8 {
+		requireSuccess(t, trace)
+	}
+}

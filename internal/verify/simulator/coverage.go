@@ -66,6 +66,7 @@ const (
 	pathFixThroughSeparateRelay
 	pathLostRelayReported
 	pathRelayLied
+	pathResultForged
 	pathCount
 )
 
@@ -88,7 +89,7 @@ var pathNames = [pathCount]string{
 	"record stored that needed its vote or lock", "certificate forged",
 	"fix covered several accounts", "account loaded for a repair",
 	"wallet referred to a separate relay", "fix forwarded by a separate relay", "backup reported a lost relay",
-	"separate relay lied",
+	"separate relay lied", "result of a fix forged",
 }
 
 // Coverage counts how often one schedule reached each rare path, or how many schedules of a search did.

@@ -136,7 +136,7 @@ func (m *machine) start() {
 	p.node, err = server.NewNode(server.Config{
 		Self: m.index, Size: w.layout.Size, Fleet: fleetID, MintKey: mintKey.Public().(ed25519.PublicKey),
 		IdentityKey: m.getSigner().Key, ListIdentityKeys: w.listIdentityKeys,
-		ChannelKey: m.getChannelKey(), Store: opened, Host: p, Random: rand.NewChaCha8(w.drawSeed()), HeartbeatInterval: heartbeatInterval,
+		ChannelKey: m.getChannelKey(), Store: opened, Driver: p, Random: rand.NewChaCha8(w.drawSeed()), HeartbeatInterval: heartbeatInterval,
 		Logger: cmp.Or(w.serverLogger, slog.New(slog.NewTextHandler(&p.errorLog, &slog.HandlerOptions{Level: slog.LevelError}))),
 	})
 	if err != nil {

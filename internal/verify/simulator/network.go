@@ -133,17 +133,22 @@ func (n *network) sendReply(from coin.ServerIndex, packet wire.Packet) {
 	n.transmit(newSet(from), w.layout.Size.All(), kindWalletReply, func() {
 		w.mixDigest(int(from), int(port), len(packet.Data))
 		for envelope := range wire.ParseEnvelopes(packet.Data) {
+			w.deliverForgedResult(envelope, port)
 			w.checker.beginReply(envelope.Frame)
-			switch port {
-			case attackerPort:
-				w.attacker.handleEnvelope(envelope)
-			case hostPort:
-				w.host.handleEnvelope(envelope)
-			default:
-				w.findWallet(port).handleEnvelope(envelope)
-			}
+			w.deliverEnvelope(envelope, port)
 		}
 	})
+}
+
+func (w *world) deliverEnvelope(envelope wire.Envelope, port uint16) {
+	switch port {
+	case attackerPort:
+		w.attacker.handleEnvelope(envelope)
+	case hostPort:
+		w.host.handleEnvelope(envelope)
+	default:
+		w.findWallet(port).handleEnvelope(envelope)
+	}
 }
 
 func (w *world) checkPacketSize(packet wire.Packet) {

@@ -30,6 +30,9 @@ const (
 	countRefusedChange
 	countForgottenReceive
 	countWithheldRepayment
+	countSnapshotReceive
+	// countEqualSalts is a known issue, and rare.
+	countEqualSalts
 	countLimit
 )
 
@@ -42,7 +45,7 @@ var OperationCountNames = [countLimit]string{
 	"transfer of a copy reported under its key", "receive reported by a resume", "wait for a key",
 	"wallet crash", "wallet restored", "copy started",
 	"overpayment", "change", "refund", "receive refused for lack of change", "forgotten receive refused",
-	"repayment withheld",
+	"repayment withheld", "receive repeated by a copy without a gap", "repayment by two copies with equal salts",
 }
 
 // settleTimeout is how long the last repeats may take. The fleet is healthy by then.
@@ -66,8 +69,8 @@ func runApplication(seed uint64, log io.Writer, values coin.ValueTable, runMoves
 	}
 	w := newWorld(layout, seed, log)
 	app := &application{world: w, values: values}
-	app.checker = reportChecker{
-		application: app, creditors: map[coin.Version]string{}, repayments: map[coin.Version][]coin.Version{},
+	app.checker = resultChecker{
+		application: app, creditors: map[coin.Version]string{}, repayments: map[coin.Version]repayment{},
 		operationIDs: map[string]uint64{}, deferredSends: map[string]uint64{},
 	}
 	defer func() {
@@ -91,6 +94,9 @@ func runApplication(seed uint64, log io.Writer, values coin.ValueTable, runMoves
 func (app *application) runRandomMoves(g *generator) {
 	forgets := g.random.IntN(3) > 0
 	for range 10 + g.random.IntN(50) {
+		if forgets && app.values != nil && g.random.IntN(15) == 0 {
+			app.receiveInSnapshot(g, choose(g, app.wallets...))
+		}
 		app.runRandomMove(g, forgets)
 		app.world.runFor(g.drawDuration(choose(g, 0, time.Millisecond, 5*time.Millisecond,
 			20*time.Millisecond, 100*time.Millisecond)))

@@ -44,7 +44,7 @@ func findRecord(records []*operation.Record, id uint64) *operation.Record {
 	return nil
 }
 
-// operationRun is one process of an operationWallet. It implements client.Host and operation.Storage.
+// operationRun is one process of an operationWallet. It implements client.Driver and operation.Storage.
 type operationRun struct {
 	*walletRun
 	owner   *operationWallet
@@ -54,7 +54,7 @@ type operationRun struct {
 	callCount int
 }
 
-// Append implements client.Host.
+// Append implements client.Driver.
 func (r *operationRun) Append(entries []client.Entry, done func(error)) {
 	r.machine.Append(entries, done)
 }

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 var (
@@ -48,6 +50,11 @@ func runOperationSeeds(t *testing.T, run func(uint64, io.Writer) (Result, Operat
 		})
 	}
 	workers.Wait()
+	// About one in coin.SaltCount of those receives draws an equal salt.
+	if limit := 1 + 10*total[countSnapshotReceive]/coin.SaltCount; total[countEqualSalts] > limit {
+		t.Errorf("%d coins had equal salts in %d receives of snapshots, expected at most %d",
+			total[countEqualSalts], total[countSnapshotReceive], limit)
+	}
 	for index, count := range total[:countEnd] {
 		t.Logf("%8d %s", count, OperationCountNames[index])
 		if count == 0 && !t.Failed() && !*logsOperations {

@@ -70,7 +70,7 @@ func (a *operationWallet) open() {
 	}
 	entries := slices.Concat(a.batches...)
 	a.run.client = client.New(client.Config{
-		Fleet: a.fleet, Seed: a.index.getSeed(), Host: a.process, Observer: a.process,
+		Fleet: a.fleet, Seed: a.index.getSeed(), Driver: a.process, Observer: a.process,
 		Random: rand.NewChaCha8(a.world.drawSeed()),
 	}, slices.Values(entries))
 	a.process.machine.Init(a.run.client, a.process)
@@ -95,7 +95,7 @@ func (a *operationWallet) restoreFrom(image walletImage) {
 		recreation, cause = operation.SelectRedrawnIntents(unreported, recreation), ledger.CauseCopy
 	}
 	for _, record := range records {
-		record.LeaveReportToOriginal()
+		record.LeaveResultToOriginal()
 	}
 	a.application.lastID++
 	entries := append(source.GetEntries(), recreation...)
@@ -107,6 +107,25 @@ func (a *operationWallet) restoreFrom(image walletImage) {
 
 // startTwin makes image run beside a, in place of any earlier twin.
 func (a *operationWallet) startTwin(image walletImage) {
+	a.createTwin()
+	a.twin.restoreFrom(image)
+}
+
+// startSnapshot is startTwin without a gap, as for a snapshot of a volume.
+func (a *operationWallet) startSnapshot(image walletImage) {
+	a.createTwin()
+	twin := a.twin
+	if twin.run != nil {
+		twin.crash()
+	}
+	a.application.checker.observeRecords(twin)
+	twin.batches, twin.records = slices.Clone(image.batches), slices.Clone(image.records)
+	twin.syncedCount, twin.hasForgotten = len(image.batches), true
+	a.world.requireManualRepair()
+	twin.open()
+}
+
+func (a *operationWallet) createTwin() {
 	if a.twin == nil {
 		// Under one key both may store a transfer as their own. The reports are what must agree.
 		a.copy = &wallet{world: a.world, fleet: a.fleet, index: a.index,
@@ -114,7 +133,6 @@ func (a *operationWallet) startTwin(image walletImage) {
 		a.twin = &operationWallet{wallet: a.copy, application: a.application}
 	}
 	a.hasForgotten = true
-	a.twin.restoreFrom(image)
 }
 
 // runCall steps the result of start at random times, with a random timeout, and passes its answer
@@ -144,7 +162,7 @@ func (a *operationWallet) runRequest(request operation.Request, done func(operat
 	}
 }
 
-// callDriver is the host of one operation.Call.
+// callDriver is the driver of one operation.Call.
 type callDriver struct {
 	run     *operationRun
 	call    *operation.Call

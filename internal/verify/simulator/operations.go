@@ -92,8 +92,8 @@ func (a *wallet) check(ids []coin.ID) {
 // repair repairs ids, or every coin if ids is nil.
 func (a *wallet) repair(ids []coin.ID) {
 	a.beginOperation(func(c *client.Client, finish func(string, error) bool) {
-		c.Repair(ids, operationTimeout, func(int, int) {}, func(report client.RepairReport, err error) {
-			finish(fmt.Sprintf("%d unhealthy", len(report.Unhealthy)), err)
+		c.Repair(ids, operationTimeout, func(int, int) {}, func(result client.RepairResult, err error) {
+			finish(fmt.Sprintf("%d unhealthy", len(result.Unhealthy)), err)
 		})
 	})
 }

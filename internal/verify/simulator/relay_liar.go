@@ -61,7 +61,7 @@ func (l *relayLiar) falsifyMessage(message []byte, parsed wire.PeerMessage) [][]
 func (l *relayLiar) falsifyPacket(packet []byte) []byte {
 	w, earlier := l.world, l.earlierPacket
 	for envelope := range wire.ParseEnvelopes(packet) {
-		if len(envelope.Frame) < channel.ReplyOverhead {
+		if len(envelope.Frame) < channel.MinReplyOverhead {
 			continue
 		}
 		if _, isOfTarget := w.checker.replyOrigins[replyID(envelope.Frame)]; !isOfTarget {

@@ -59,6 +59,34 @@ func (app *application) runRepaymentMove(g *generator, a *operationWallet) {
 	}
 }
 
+// receiveInSnapshot overpays a, and presents the payment under one key to a and to a snapshot of it, at once or
+// in turn. The snapshot has no gap, so it would pay any forgotten order again. It gets one when the move ends.
+func (app *application) receiveInSnapshot(g *generator, a *operationWallet) {
+	payer, image := app.wallets[1-a.index], a.takeImage()
+	if payer.run == nil {
+		return
+	}
+	o := &order{name: fmt.Sprint("order-", len(app.orders)), payer: payer, payee: a, hasOnlyTerms: true}
+	o.request = operation.Request{Kind: operation.KindSend, Count: choose(g, 1, 3, 4, 6), MaxAmount: 9}
+	app.startOrder(o, true)
+	app.world.runFor(g.drawDuration(choose(g, 5*time.Millisecond, 30*time.Millisecond)))
+	if o.offers == nil {
+		return
+	}
+	a.startSnapshot(choose(g, image, image, image, a.takeImage()))
+	app.counts[countSnapshotReceive]++
+	servers, isLossy := g.size.All(), g.random.IntN(2) == 0
+	if isLossy {
+		app.world.execute(new(drop(choose(g, kindWalletRequest, kindWalletReply), servers, servers)))
+	}
+	app.presentPayment(o, a.twin, app.drawReceiveMode(o))
+	if isLossy {
+		app.world.executeAll([]Step{wait(10 * time.Millisecond), healNetwork()})
+	}
+	app.world.runFor(g.drawDuration(2 * time.Second))
+	a.startTwin(a.twin.takeImage())
+}
+
 func (app *application) settleReceives(a *operationWallet) {
 	start := func(m *operation.Machine, wake func()) *operation.Call { return m.StartSettlement(time.Time{}, wake) }
 	a.runCall(start, func(_ operation.Result, err error) { app.checker.checkError(err) })

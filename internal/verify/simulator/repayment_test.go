@@ -1,7 +1,7 @@
 package simulator
 
 import (
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +11,7 @@ import (
 )
 
 func TestValueIsConservedAndEachRepaymentIsPaidOnce(t *testing.T) {
-	runOperationSeeds(t, RunRepayments, (*operationSeedCount+1)/2, countLimit)
+	runOperationSeeds(t, RunRepayments, (*operationSeedCount+1)/2, countEqualSalts)
 }
 
 var priceMode = receiveMode{key: "receive", hasTerms: true}
@@ -112,13 +112,90 @@ func repeatInEarlierState(app *application, isTwin, isAcknowledged, hasSearched 
 	app.world.runFor(time.Second)
 }
 
-// This is an expected failure: the servers' hint of a copy's transfer counts only in a reply to the first ballot.
-func TestCopyWithoutAGapPaysChangeAgainAfterALostBallot(t *testing.T) {
-	result, _ := runApplication(1, nil, valueTable, func(app *application, _ *generator) {
+func TestCopyWithoutAGapPaysNoSecondChangeAfterALostBallot(t *testing.T) {
+	result, counts := runApplication(1, nil, valueTable, func(app *application, _ *generator) {
 		repeatInEarlierState(app, true, true, false, 50*time.Millisecond)
 	})
-	if result.Err == nil || !strings.Contains(result.Err.Error(), "paid back both") {
-		t.Errorf("error is %v, expected a second change; if that is fixed, remove the known issue", result.Err)
+	if result.Err != nil || counts[countChange] == 0 || counts[countWithheldRepayment] == 0 {
+		t.Errorf("error is %v with the counts %v, expected none, one change and one withheld", result.Err, counts)
+	}
+}
+
+// startSnapshotWithOtherChange starts a snapshot of wallet A, which then mints a coin and so selects other change.
+func startSnapshotWithOtherChange(app *application) (original, snapshot *operationWallet) {
+	original = app.wallets[walletA]
+	original.startSnapshot(original.takeImage())
+	mint := operation.Request{Kind: operation.KindMint, Count: 1}
+	original.twin.runRequest(mint, func(_ operation.Result, err error) { app.checker.checkError(err) })
+	app.world.runFor(time.Second)
+	return original, original.twin
+}
+
+func TestConcurrentCopiesPayChangeAtMostOnce(t *testing.T) {
+	changeCount := 0
+	for seed := range uint64(30) {
+		result, counts := runApplication(seed, nil, valueTable, func(app *application, _ *generator) {
+			o := sendOverpayment(app)
+			original, snapshot := startSnapshotWithOtherChange(app)
+			app.presentPayment(o, original, priceMode)
+			app.presentPayment(o, snapshot, priceMode)
+			app.world.runFor(10 * time.Second)
+		})
+		if result.Err != nil || counts[countEqualSalts] > 0 || counts[countWithheldRepayment] == 0 {
+			t.Fatalf("seed %d: error is %v with the counts %v, expected none, and a withheld change", seed,
+				result.Err, counts)
+		}
+		changeCount += counts[countChange]
+	}
+	if changeCount == 0 {
+		t.Error("no copy paid the change in any seed, expected it of a copy that wins every coin")
+	}
+}
+
+// Only the replies to the second copy of each ballot arrive, and those show that the servers had the record.
+func TestDuplicatingNetworkWithholdsNoChange(t *testing.T) {
+	for seed := range uint64(20) {
+		result, counts := runApplication(seed, nil, valueTable, func(app *application, _ *generator) {
+			o, servers := sendOverpayment(app), app.world.layout.Size.All()
+			app.world.network.duplicatePercent, app.world.network.jitter = 100, 8*time.Millisecond
+			app.world.execute(new(drop(kindWalletReply, servers, servers)))
+			app.presentPayment(o, app.wallets[walletA], priceMode)
+			app.world.executeAll([]Step{wait(150 * time.Millisecond), healNetwork(), wait(time.Second)})
+		})
+		if result.Err != nil || counts[countChange] == 0 {
+			t.Fatalf("seed %d: error is %v with the counts %v, expected none, and change", seed, result.Err, counts)
+		}
+	}
+}
+
+// This is an expected failure: two copies draw the same salt for a coin with the probability 1/coin.SaltCount.
+// The test gives the snapshot's stored intents the memos of the original.
+func TestCopiesWithEqualSaltsBothPayChange(t *testing.T) {
+	result, counts := runApplication(1, nil, valueTable, func(app *application, _ *generator) {
+		o, servers := sendOverpayment(app), app.world.layout.Size.All()
+		original, snapshot := startSnapshotWithOtherChange(app)
+		app.presentPayment(o, original, priceMode)
+		app.world.runFor(time.Second)
+		app.world.execute(new(drop(kindWalletRequest, servers, servers)))
+		app.presentPayment(o, snapshot, priceMode)
+		app.world.runFor(50 * time.Millisecond)
+		snapshot.crash()
+		intents := snapshot.batches[len(snapshot.batches)-1]
+		for _, entry := range slices.Concat(original.batches...) {
+			for index := range intents {
+				if entry.Kind == client.EntryIntent && intents[index].Version == entry.Version {
+					intents[index].Memo = entry.Memo
+				}
+			}
+		}
+		app.world.execute(new(healNetwork()))
+		snapshot.open()
+		app.presentPayment(o, snapshot, priceMode)
+		app.world.runFor(time.Second)
+	})
+	if result.Err != nil || counts[countEqualSalts] == 0 {
+		t.Errorf("error is %v with the counts %v, expected a second change; if that is fixed, remove the known issue",
+			result.Err, counts)
 	}
 }
 

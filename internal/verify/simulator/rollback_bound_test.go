@@ -42,9 +42,13 @@ func runBeyondBound(t *testing.T, holders quorum.Set, faults ...Step) {
 
 func orderAdoption(t *testing.T, w *world) {
 	t.Helper()
+	// A failed run skips its remaining steps, so a server may have no process.
+	if w.err != nil {
+		t.Fatal(w.err)
+	}
 	for _, m := range w.machines {
 		if _, err := m.process.node.OrderAdoption(); err != nil {
-			t.Fatalf("S%d: %v; the run's error: %v", m.index, err, w.err)
+			t.Fatalf("S%d: %v", m.index, err)
 		}
 	}
 }
@@ -135,6 +139,8 @@ func TestDoubleSpendIsReportedAfterTheCoinHasMovedOn(t *testing.T) {
 			w.executeAll([]Step{
 				start(allOf9 &^ holders), wait(5 * time.Second), leakTokens(walletB), awaitOutcome(walletB, "saved"),
 				operate(actionRotate, walletB), awaitOutcome(walletB, "saved"), wait(time.Second),
+				// The checks forget B's saves too, and would then take it as a violation that P drops its spent coin.
+				operate(actionCrashWallet, walletP),
 			})
 			history.saved = history.saved[:1]
 			w.executeAll([]Step{start(holders), wait(10 * time.Second)})

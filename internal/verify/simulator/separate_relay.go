@@ -18,7 +18,7 @@ import (
 // relaysPerServer is how many separate relays a server can have. Step.Count selects one.
 const relaysPerServer = 2
 
-// relayProcess is one run of one separate relay. It is the Host of its Node.
+// relayProcess is one run of one separate relay. It is the Driver of its Node.
 // Its faults outlast those of the servers, so the fleet must converge in spite of them.
 type relayProcess struct {
 	world    *world
@@ -72,7 +72,7 @@ func (m *machine) startRelay(index int) {
 	w := m.world
 	r := &relayProcess{world: w, operator: m.index, index: index, successionCount: m.countSuccessions()}
 	r.node = relaynode.New(relaynode.Config{
-		Operator: m.index, Size: w.layout.Size, Host: r, Random: rand.NewChaCha8(w.drawSeed()),
+		Operator: m.index, Size: w.layout.Size, Driver: r, Random: rand.NewChaCha8(w.drawSeed()),
 	})
 	m.relays[index] = r
 	w.queue.schedule(w.drawDuration(time.Millisecond), r.tick)
@@ -231,7 +231,7 @@ func (r *relayProcess) SendPackets(packets []wire.Packet) {
 	}
 }
 
-// SendToRelay implements engine.RelayHost.
+// SendToRelay implements engine.RelayDriver.
 func (r *walletRun) SendToRelay(operator coin.ServerIndex, address netip.AddrPort, data []byte) {
 	w, index := r.wallet.world, int(address.Port()+relaysPerServer-1)%relaysPerServer
 	if !r.isRunning() || address != getRelayAddress(operator, index) {

@@ -102,10 +102,20 @@ func TestServerResumedFromMemoryImageRecovers(t *testing.T) {
 }
 
 func TestResumedMemoryImageHidesNoLostNumber(t *testing.T) {
-	w := startWorld(t, newPaidTrace("paid", operate(actionCrashWallet, walletA), drop(kindHeartbeat, allOf5, s4)))
+	w := startWorld(t, newPaidTrace("paid"))
+	// A would repair the coin under any horizon if its crash lost the confirmation of S4.
+	payee := w.wallets[walletA]
+	if holding, isHeld := payee.run.client.GetHolding(0); !isHeld || holding.UnconfirmedServers != 0 {
+		t.Fatalf("A's holding of coin 0 is %+v, expected one without unconfirmed servers", holding)
+	}
+	payee.syncedCount = len(payee.batches)
+	w.executeAll([]Step{operate(actionCrashWallet, walletA), drop(kindHeartbeat, allOf5, s4)})
 	w.machines[4].returnToImage(w.machines[4].snapshots[1])
 	// Before a heartbeat stops it, S4 logs a later stamp than that of the lost AN.
-	w.executeAll([]Step{start(s4), wait(10 * stampTime), vote(walletB, 0, s4).onCoin(unmintedCoin), wait(stampTime), healNetwork(), awaitStates("A2 A2 A2 A2 A2?")})
+	w.executeAll([]Step{
+		start(s4), expectStatesAfter(10*stampTime, "A2 A2 A2 A2 P1"), vote(walletB, 0, s4).onCoin(unmintedCoin),
+		expectStatesAfter(stampTime, "0 0 0 0 0>B").onCoin(unmintedCoin), healNetwork(), awaitStates("A2 A2 A2 A2 A2?"),
+	})
 	if w.converge(); w.err != nil {
 		t.Fatal(w.err)
 	}

@@ -76,7 +76,8 @@ func buildConvergenceTraces() []Schedule {
 
 		newAbandonedVoteTrace("round_closed_without_round_quorum",
 			// Three servers could leave round 0, but not begin round 1.
-			crash(crashProcess, s3|s4), expectStatesAfter(30*time.Second, "P1>A P1>A P1 down down"),
+			// A query without a quorum awaits late replies for a minute, and only its end can request a closing.
+			crash(crashProcess, s3|s4), expectStatesAfter(3*time.Minute, "P1>A P1>A P1 down down"),
 			start(s3), wait(handshakeTime), vote(walletA, 0, s2|s3), awaitStates("A2 A2 A2 A2 down")),
 
 		newTrace("closing_drops_vote", 5,

@@ -66,7 +66,7 @@ type wallet struct {
 	outcome string
 }
 
-// walletRun is one process of a wallet. It implements client.Host and client.Observer.
+// walletRun is one process of a wallet. It implements client.Driver and client.Observer.
 type walletRun struct {
 	wallet *wallet
 	client *client.Client
@@ -106,7 +106,7 @@ func (a *wallet) start() {
 	a.run = &walletRun{wallet: a, confirmations: confirmations{}}
 	a.run.client = a.newClient(client.Config{
 		Fleet: a.fleet,
-		Seed:  a.index.getSeed(), Host: a.run, Observer: a.run, Random: rand.NewChaCha8(w.drawSeed()),
+		Seed:  a.index.getSeed(), Driver: a.run, Observer: a.run, Random: rand.NewChaCha8(w.drawSeed()),
 	})
 	a.run.noteHandledIncarnations(slices.Concat(a.batches...))
 	if shouldCompact := w.drawPercent(30); shouldCompact {
@@ -150,10 +150,10 @@ func (a *wallet) handleEnvelope(envelope wire.Envelope) {
 // isRunning is false once the wallet has crashed, even inside a call of the client.
 func (r *walletRun) isRunning() bool { return r.wallet.run == r }
 
-// Now implements client.Host.
+// Now implements client.Driver.
 func (r *walletRun) Now() time.Duration { return r.wallet.world.queue.now }
 
-// AfterFunc implements client.Host.
+// AfterFunc implements client.Driver.
 func (r *walletRun) AfterFunc(delay time.Duration, callback func()) client.Timer {
 	return r.wallet.world.queue.schedule(delay, func() {
 		if r.isRunning() {
@@ -162,7 +162,7 @@ func (r *walletRun) AfterFunc(delay time.Duration, callback func()) client.Timer
 	})
 }
 
-// Send implements client.Host.
+// Send implements client.Driver.
 func (r *walletRun) Send(server coin.ServerIndex, packet []byte, useStream bool) {
 	if r.isRunning() {
 		r.wallet.world.coverage.addPacket(packet)
@@ -171,7 +171,7 @@ func (r *walletRun) Send(server coin.ServerIndex, packet []byte, useStream bool)
 	}
 }
 
-// Append implements client.Host.
+// Append implements client.Driver.
 func (r *walletRun) Append(entries []client.Entry, done func(error)) {
 	a, w := r.wallet, r.wallet.world
 	if !r.isRunning() {

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The Python client of docs/http-api.md posts a payment of 110 coins (60 KB) with a wrong token, over TLS.
+# The Python client in internal/walletapi/testdata posts a payment of 110 coins (60 KB) with a wrong token, over TLS.
 # Expected: every attempt gets status 401. CONTROL=1 posts 130 coins (71 KB).
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"

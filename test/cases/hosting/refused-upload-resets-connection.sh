@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A 4xx answer to a large payment reaches the Python client of docs/http-api.md. CONTROL=1 posts a payment of 3 coins.
+# A 4xx answer to a large payment reaches the Python client in internal/walletapi/testdata. CONTROL=1 posts a payment of 3 coins.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/common.bash"; . "$support_directory/hosted.bash"
 coin_count=20000; [ "${CONTROL:-0}" = 1 ] && coin_count=3

@@ -3,9 +3,8 @@
 # first batch of a check waits for it. CONTROL=1 omits the rotations.
 support_directory=$(realpath "$(dirname "$0")/../support")
 project_directory=$PWD
-. "$support_directory/common.bash"
-echo "{\"Replace\":{\"$project_directory/cmd/case-client/main.go\":\"$support_directory/check_calls_rotated_coin_spent.go\"}}" >overlay.json
-go build -C "$project_directory" -overlay "$directory/overlay.json" -o "$directory/client" ./cmd/case-client || { echo "ERROR: the client does not build"; exit 2; }
+. "$support_directory/common.bash"; . "$support_directory/daemon.bash"; . "$support_directory/faults.bash"
+build_client check_calls_rotated_coin_spent.go
 create_wallets owner; mint_coins owner 300
 run_setup fleet down --dir fleet --server 7
 ./client

@@ -14,13 +14,21 @@ data = struct.pack(">I", len(body)) + body
 print(f"{prefix}:" + base64.urlsafe_b64encode(data + hashlib.sha256(f"{prefix}:".encode() + data).digest()[:8]).decode().rstrip("="))
 PYTHON
 receive_payment() { call_api "/wallets/$1/v1/receive?timeout_ms=100" -H 'Idempotency-Key: order' -H 'Content-Type: text/plain' --data-binary @payment.txt | jq -r .code; }
-has_incoming_count() { [ "$(call_api /v1/host/balance | jq .incoming)" = "$1" ]; }
+# The host's balance includes only synced outcomes. An account's balance also includes those that wait for a sync.
+has_stored_incoming_count() { [ "$(call_api /v1/host/balance | jq .incoming)" = "$1" ]; }
+are_payments_rejected() {
+	local index
+	for index in $(seq 5); do
+		[ "$(call_api "/wallets/tenant-$index/v1/balance" | jq .incoming)" = 0 ] || return 1
+	done
+}
 signal_servers STOP $(seq 0 24)
 for index in $(seq 5); do create_hosted_wallet "tenant-$index" >/dev/null; receive_payment "tenant-$index" >/dev/null; done
 strace -f -qq -o /dev/null -P host/wallet.db -e trace=fdatasync -e inject=fdatasync:delay_enter=600s -p "$daemon_pid" 2>/dev/null & strace_pid=$!; sleep 2
-has_incoming_count 20000; is_stored=$?; signal_servers CONT $(seq 0 24)
-[ $is_stored = 0 ] && wait_until 120 has_incoming_count 0 || abort_case "the payments were not stored, or not rejected"
-sleep 5; is_control && { kill $strace_pid; sleep 5; }
+has_stored_incoming_count 20000; is_stored=$?; signal_servers CONT $(seq 0 24)
+[ $is_stored = 0 ] && wait_until 120 are_payments_rejected || abort_case "the payments were not stored, or not rejected"
+sleep 5; has_stored_incoming_count 20000 || abort_case "a rejection was synced during the disk stall"
+is_control && { kill $strace_pid; sleep 5; }
 close_pids=(); for index in $(seq 5); do call_api "/v1/wallets/tenant-$index/close" -d '{}' >/dev/null & close_pids+=($!); done
 sleep 3; is_control || kill $strace_pid; wait "${close_pids[@]}"; call_api /v1/host/balance
 for _ in 1 2 3; do code=$(receive_payment shop); [ "$code" = busy ] || { echo "PASS: the payment is admitted, and answers $code"; exit 0; }; sleep 3; done

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# docs/http-api.md: the daemon follows GOMEMLIMIT; "Add ... 128 MiB for a passphrase." The daemon of an empty encrypted wallet, with
+# docs/daemon.md: the daemon follows GOMEMLIMIT, and a passphrase needs 128 MiB. The daemon of an empty encrypted wallet, with
 # GOMEMLIMIT=192MiB, gets three backup requests, one after the other. It must stay near that limit. CONTROL=1 asks for the balance instead.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/common.bash"; . "$support_directory/database.bash"

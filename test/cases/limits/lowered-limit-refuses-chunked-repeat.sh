@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A daemon saves a payment of 10,000 coins under a key, and restarts with a lower GOMEMLIMIT. The client repeats the request,
-# with a chunked body. Expected: 200 or 503, as docs/http-api.md says for a used key. CONTROL=1 sends a Content-Length.
+# with a chunked body. Expected: 200 or 503, as docs/daemon.md says for a used key. CONTROL=1 sends a Content-Length.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"
 create_wallets payer payee; mint_coins payer 10000; send_payment payer 10000 payment.txt

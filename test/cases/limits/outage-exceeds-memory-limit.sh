@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# docs/http-api.md: the daemon follows GOMEMLIMIT "and refuses a payment that does not fit". 128 MiB admit one of about 54,000 coins.
+# docs/daemon.md: the daemon follows GOMEMLIMIT, and refuses a payment that does not fit. 128 MiB admit one of about 54,000 coins.
 # A shop with that limit gets 180 payments of 260 coins (46,800 in all), four at a time, while 13 servers are stopped.
 # It may store or refuse each, but its resident size must stay near the limit, also after a restart. CONTROL=1 stops no server.
 support_directory=$(realpath "$(dirname "$0")/../support")

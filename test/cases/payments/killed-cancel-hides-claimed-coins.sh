@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# docs/cli.md, Killed commands: "Run the same command line again: it finishes and reports the killed one."
+# docs/cli.md, Killed commands: the same command line finishes the killed command, and reports its result.
 # A payee has claimed 10 of the payer's 5,000 sent coins, so `cancel --all` must report taken=10 and exit 4.
 # CONTROL=1 omits the killed run.
 support_directory=$(realpath "$(dirname "$0")/../support")

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# docs/wallet.md: restore "drops spent" coins. The servers cannot reach each other, and a payee saves a payment on their votes.
+# docs/backup.md: restore drops spent coins. The servers cannot reach each other, and a payee saves a payment on their votes.
 # Then 7 servers stop. The payer's restore must fail, or not count those coins as owned. CONTROL=1 leaves the peer links intact.
 support_directory=$(realpath "$(dirname "$0")/../support")
 [ -n "${IN_NAMESPACE:-}" ] || IN_NAMESPACE=1 exec unshare -rn bash "$0"

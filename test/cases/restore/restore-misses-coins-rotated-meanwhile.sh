@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# docs/wallet.md: restore "succeeds only if it can have missed none" of the seed's coins.
+# docs/backup.md: restore succeeds only if it cannot have missed a coin of the seed.
 # The old wallet runs one `rotate` while its backup is restored. The 500 coins belong to the seed all the time,
 # so a restore that exits 0 must have them all. CONTROL=1 lets the rotate finish before the restore starts.
 support_directory=$(realpath "$(dirname "$0")/../support")

@@ -36,7 +36,7 @@ func main() {
 	store, digest := must(database.OpenStore(0)), sha256.Sum256([]byte(os.Args[2]))
 	change := operation.Change{Started: &operation.Record{
 		Kind: operation.KindMint, Time: time.Now(), RequestDigest: digest[:operation.DigestSize],
-		ReportState: operation.ReportDue,
+		ResultState: operation.ResultDue,
 	}}
 	labeler := coin.NewLabeler(store.Seed.DeriveFindKey())
 	for id := firstID; id < firstID+count; id++ {

@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
-# A 3ef1663 wallet keeps wallet.db on a persistent volume, through a symbolic link in a directory that each start creates anew.
+# A v0.2.0 wallet keeps wallet.db on a persistent volume, through a symbolic link in a directory that each start creates anew.
 # The conversion must write the link's target, so that later payments reach that volume. Run from the project's root.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release 3ef1663) || { echo "ERROR: 3ef1663 does not build"; exit 2; }
+LODESTONE=$(build_release v0.2.0) || { echo "ERROR: v0.2.0 does not build"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"; . "$support_directory/faults.bash"
 create_wallets volume shop
 link_directory() { rm -rf payer; mkdir -m 700 payer; ln -s "$directory"/volume/{wallet.db,wallet.key,fleet.toml} payer/; }
 link_directory; mint_coins payer 10
-link_directory; [ "$(get_owned_count payer)" = 10 ] || abort_case "3ef1663 does not write through the link"
+link_directory; [ "$(get_owned_count payer)" = 10 ] || abort_case "v0.2.0 does not write through the link"
 run_setup fleet down --dir fleet; lodestone=$current_binary; run_setup fleet up --dir fleet
 # The control converts the file under its real name.
 ! is_control || run_setup wallet balance --dir volume

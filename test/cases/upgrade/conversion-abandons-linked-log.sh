@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# A 5d13407 wallet keeps wallet.log on a persistent volume, through a symbolic link in a directory that each start creates anew.
+# A v0.1.0 wallet keeps wallet.log on a persistent volume, through a symbolic link in a directory that each start creates anew.
 # After the upgrade, later payments must reach that volume, or the wallet must refuse to open. Run from the project's root.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release 5d13407) || { echo "ERROR: 5d13407 does not build"; exit 2; }
+LODESTONE=$(build_release v0.1.0) || { echo "ERROR: v0.1.0 does not build"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"; . "$support_directory/faults.bash"
 create_wallets volume shop
 link_directory() {
@@ -12,7 +12,7 @@ link_directory() {
 	for name in wallet.log wallet.db wallet.key fleet.toml; do [ ! -e "volume/$name" ] || ln -s "$directory/volume/$name" payer/; done
 }
 link_directory; mint_coins payer 10
-link_directory; [ "$(get_owned_count payer)" = 10 ] || abort_case "5d13407 does not write through the link"
+link_directory; [ "$(get_owned_count payer)" = 10 ] || abort_case "v0.1.0 does not write through the link"
 run_setup fleet down --dir fleet; lodestone=$current_binary; run_setup fleet up --dir fleet
 # The control converts the file under its real name.
 ! is_control || { run_setup wallet resume --dir volume; link_directory; }

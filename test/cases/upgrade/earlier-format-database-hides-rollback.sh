@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# After an upgrade from 3ef1663, wallet.db is replaced with a copy from before the upgrade: wallet.db.v2, which the conversion keeps.
+# After an upgrade from v0.2.0, wallet.db is replaced with a copy from before the upgrade: wallet.db.v2, which the conversion keeps.
 # The wallet must notice the older copy, find its later coins, and not pay a repeated idempotency key again. Run from the project's root.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release 3ef1663) || { echo "ERROR: 3ef1663 does not build"; exit 2; }
+LODESTONE=$(build_release v0.2.0) || { echo "ERROR: v0.2.0 does not build"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"; . "$support_directory/faults.bash"
 create_wallets payer shop; mint_coins payer 10
 run_setup fleet down --dir fleet; lodestone=$current_binary; run_setup fleet up --dir fleet

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# A host of 4fc1787 closes and exports an account of 5 coins. After the upgrade its user restores that export, and pays the coins to a new wallet.
+# A host of v0.4.0 closes and exports an account of 5 coins. After the upgrade its user restores that export, and pays the coins to a new wallet.
 # Expected: that works, and the upgraded host then issues no payment of those coins.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release 4fc1787) || { echo "ERROR: cannot build 4fc1787"; exit 2; }
+LODESTONE=$(build_release v0.4.0) || { echo "ERROR: cannot build v0.4.0"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/hosted.bash"
 create_wallets payer; mint_coins payer 5; run_setup wallet init --hosted --dir host --fleet fleet/fleet.toml
 start_daemon host; create_hosted_wallet alice; fund_hosted_wallet alice 5; call_setup /v1/wallets/alice/close -d '{"allow_coins":true}'; stop_daemon

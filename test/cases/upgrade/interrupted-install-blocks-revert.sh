@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# One operator of release 3ef1663 follows "Upgrade all servers together". The file system of /usr/local/bin fills up during
+# One operator of release v0.2.0 follows "Upgrade all servers together". The file system of /usr/local/bin fills up during
 # `install`, and the procedure stops there. The operator frees the space and follows "Revert an upgrade".
 # Expected: the old binary is installed again, and the procedure reaches its start. CONTROL=1 gives `install` enough space.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
 upgrade_procedure=$(get_runbook_block "Upgrade all servers together") revert_procedure=$(get_runbook_block "Revert an upgrade")
-LODESTONE=$(build_release 3ef1663) || { echo "ERROR: cannot build 3ef1663"; exit 2; }
+LODESTONE=$(build_release v0.2.0) || { echo "ERROR: cannot build v0.2.0"; exit 2; }
 . "$support_directory/common.bash"
 create_wallets owner; mint_coins owner 3
 mkdir bin current earlier; cp "$current_binary" current/lodestone; cp "$lodestone" earlier/lodestone

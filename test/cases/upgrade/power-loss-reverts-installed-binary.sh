@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One operator of release 5d13407, whose /usr/local/bin is on an ext4 file system of its own, follows "Upgrade all servers together".
+# One operator of release v0.1.0, whose /usr/local/bin is on an ext4 file system of its own, follows "Upgrade all servers together".
 # The machine loses power just after the new server's start. The operator repeats the procedure, and later follows "Revert an upgrade".
 # Expected: the old release starts again. CONTROL=1 runs sync before the power loss.
 support_directory=$(realpath "$(dirname "$0")/../support")
@@ -7,7 +7,7 @@ project_directory=$PWD
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
 upgrade_procedure=$(get_runbook_block "Upgrade all servers together") revert_procedure=$(get_runbook_block "Revert an upgrade")
-LODESTONE=$(build_release 5d13407) || { echo "ERROR: cannot build 5d13407"; exit 2; }
+LODESTONE=$(build_release v0.1.0) || { echo "ERROR: cannot build v0.1.0"; exit 2; }
 . "$support_directory/common.bash"
 create_wallets owner; mint_coins owner 3
 run_setup fleet down --dir fleet

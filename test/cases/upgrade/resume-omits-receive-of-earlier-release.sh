@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# A receive of release 23ae138 exits 3 and names `wallet resume`. The wallet is upgraded, and `wallet serve` finishes the transfer.
+# A receive of release v0.3.0 exits 3 and names `wallet resume`. The wallet is upgraded, and `wallet serve` finishes the transfer.
 # Expected: resume reports the coins. CONTROL=1 starts the receive with the current release. Run from the project's root.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release 23ae138) || { echo "ERROR: 23ae138 does not build"; exit 2; }
+LODESTONE=$(build_release v0.3.0) || { echo "ERROR: v0.3.0 does not build"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"
 create_wallets payer payee; mint_coins payer 3; send_payment payer 3 payment
 run_setup fleet down --dir fleet

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# A receive of release 3ef1663 exits 3 and names `wallet resume`. The wallet is upgraded, and `wallet serve` finishes the transfer.
+# A receive of release v0.2.0 exits 3 and names `wallet resume`. The wallet is upgraded, and `wallet serve` finishes the transfer.
 # Expected: resume reports the coins. CONTROL=1 starts the receive with the current release.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release 3ef1663) || { echo "ERROR: cannot build 3ef1663"; exit 2; }
+LODESTONE=$(build_release v0.2.0) || { echo "ERROR: cannot build v0.2.0"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"
 create_wallets payer payee; mint_coins payer 3; send_payment payer 3 payment
 run_setup fleet down --dir fleet

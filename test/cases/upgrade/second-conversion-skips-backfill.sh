@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# A wallet of 3ef1663 is opened once by 4fc1787, returns to 3ef1663 with wallet.db.v2, pays under a key, and is upgraded to this release. Then that send's row is damaged.
+# A wallet of v0.2.0 is opened once by v0.4.0, returns to v0.2.0 with wallet.db.v2, pays under a key, and is upgraded to this release. Then that send's row is damaged.
 # Expected: a restore of 'backup --skip-damaged' refuses the key. CONTROL=1 leaves out the first upgrade and the return. Run from the project's root.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-converting_binary=$(build_release 4fc1787) && LODESTONE=$(build_release 3ef1663) ||
+converting_binary=$(build_release v0.4.0) && LODESTONE=$(build_release v0.2.0) ||
 	{ echo "ERROR: cannot build the earlier releases"; exit 2; }
 . "$support_directory/common.bash"
 create_wallets payer payee; mint_coins payer 6

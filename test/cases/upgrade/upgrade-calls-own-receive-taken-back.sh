@@ -1,10 +1,10 @@
 #!/bin/bash
-# Release 3ef1663 sends a payment and receives it in the same wallet. After the upgrade, `cancel` of that payment must report `taken`,
+# Release v0.2.0 sends a payment and receives it in the same wallet. After the upgrade, `cancel` of that payment must report `taken`,
 # and the history must show it as claimed. CONTROL=1 makes the send and the receive after the upgrade.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release "${EARLIER_COMMIT:-3ef1663}") || { echo "ERROR: the earlier release does not build"; exit 2; }
+LODESTONE=$(build_release "${RELEASE:-v0.2.0}") || { echo "ERROR: the earlier release does not build"; exit 2; }
 . "$support_directory/common.bash"
 create_wallets shop; mint_coins shop 10
 pay_own_wallet() { send_payment shop 3 payment.txt; run_setup wallet receive payment.txt --dir shop; }

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# A `wallet restore` of release 5d13407 fails because the servers are down for the upgrade. The new release then opens that directory.
-# Expected: `resume` finishes the restore, or fails. CONTROL=1 upgrades from release 3ef1663.
+# A `wallet restore` of release v0.1.0 fails because the servers are down for the upgrade. The new release then opens that directory.
+# Expected: `resume` finishes the restore, or fails. CONTROL=1 upgrades from release v0.2.0.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-release=5d13407; [ "${CONTROL:-0}" != 1 ] || release=3ef1663
+release=v0.1.0; [ "${CONTROL:-0}" != 1 ] || release=v0.2.0
 LODESTONE=$(build_release $release) || { echo "ERROR: release $release does not build"; exit 2; }
 . "$support_directory/common.bash"
 create_wallets owner; run_setup wallet backup owner.backup --dir owner; mint_coins owner 10

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# tokens.db of a 4fc1787 host is copied. The host is upgraded, and replaces one of two tokens. The copy is then put back.
+# tokens.db of a v0.4.0 host is copied. The host is upgraded, and replaces one of two tokens. The copy is then put back.
 # Expected: the replaced token stays revoked, and the other works. CONTROL=1 takes the copy after the upgrade.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
-earlier_binary=$(build_release 4fc1787) || { echo "ERROR: cannot build 4fc1787"; exit 2; }
+earlier_binary=$(build_release v0.4.0) || { echo "ERROR: cannot build v0.4.0"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/hosted.bash"
 current_binary=$lodestone lodestone=$earlier_binary
 run_setup wallet init --hosted --dir host --fleet fleet/fleet.toml; start_daemon host

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# wallet.db of a 4fc1787 wallet is copied. The wallet is upgraded, pays under a key, and mints 4 coins. The copy is then put back.
+# wallet.db of a v0.4.0 wallet is copied. The wallet is upgraded, pays under a key, and mints 4 coins. The copy is then put back.
 # Expected: it is noticed, so the key pays once and the 4 coins are found. CONTROL=1 takes the copy after the upgrade.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release 4fc1787) || { echo "ERROR: cannot build 4fc1787"; exit 2; }
+LODESTONE=$(build_release v0.4.0) || { echo "ERROR: cannot build v0.4.0"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"; . "$support_directory/faults.bash"
 create_wallets payer shop; mint_coins payer 10
 run_setup fleet down --dir fleet; lodestone=$current_binary; run_setup fleet up --dir fleet

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# A wallet of release 3ef1663 starts a receive without a key while the servers are upgraded, so the command exits 3.
+# A wallet of release v0.2.0 starts a receive without a key while the servers are upgraded, so the command exits 3.
 # The wallet is upgraded, and `wallet serve` finishes the transfer. The user then repeats the command line.
 # Expected: the repeat reports the coins as saved, because no call has. CONTROL=1 starts the receive with the current release.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release 3ef1663) || { echo "ERROR: cannot build 3ef1663"; exit 2; }
+LODESTONE=$(build_release v0.2.0) || { echo "ERROR: cannot build v0.2.0"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"
 create_wallets payer payee; mint_coins payer 3; send_payment payer 3 payment
 run_setup fleet down --dir fleet

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Under 4fc1787 a wallet has a pending receive and a pending rotate, and a hosted wallet a token and a pending receive. All is upgraded.
-# Expected: each transfer finishes and is reported, the token works, and 4fc1787 then refuses both directories without changing them.
+# Under v0.4.0 a wallet has a pending receive and a pending rotate, and a hosted wallet a token and a pending receive. All is upgraded.
+# Expected: each transfer finishes and is reported, the token works, and v0.4.0 then refuses both directories without changing them.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release 4fc1787) || { echo "ERROR: cannot build 4fc1787"; exit 2; }
+LODESTONE=$(build_release v0.4.0) || { echo "ERROR: cannot build v0.4.0"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/hosted.bash"
 earlier_binary=$lodestone
 create_wallets payer payee; mint_coins payer 6; send_payment payer 3 payment; send_payment payer 2 hosted-payment
@@ -27,8 +27,8 @@ stop_daemon
 [ "$saved_counts" = "2 3 1" ] || fail "the saved counts are $saved_counts, expected 2 3 1"
 for name in payee host; do
 	digests=$(sha256sum "$name"/*.db*)
-	! "$earlier_binary" wallet balance --dir "$name" 2>refusal || fail "4fc1787 opens the upgraded $name"
-	grep -q 'use the newer program' refusal || fail "4fc1787 refuses $name with: $(cat refusal)"
-	[ "$digests" = "$(sha256sum "$name"/*.db*)" ] || fail "4fc1787 changed the upgraded $name"
+	! "$earlier_binary" wallet balance --dir "$name" 2>refusal || fail "v0.4.0 opens the upgraded $name"
+	grep -q 'use the newer program' refusal || fail "v0.4.0 refuses $name with: $(cat refusal)"
+	[ "$digests" = "$(sha256sum "$name"/*.db*)" ] || fail "v0.4.0 changed the upgraded $name"
 done
 echo "PASS: the transfers finished, and the earlier release refuses the directories"

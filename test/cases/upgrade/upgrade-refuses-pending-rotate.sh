@@ -1,10 +1,10 @@
 #!/bin/bash
-# Release 3ef1663 leaves `rotate --coins` pending while the servers are down for the upgrade.
+# Release v0.2.0 leaves `rotate --coins` pending while the servers are down for the upgrade.
 # The new release must finish it when the request is repeated. CONTROL=1 starts the rotate with the new release.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release "${EARLIER_COMMIT:-3ef1663}") || { echo "ERROR: the earlier release does not build"; exit 2; }
+LODESTONE=$(build_release "${RELEASE:-v0.2.0}") || { echo "ERROR: the earlier release does not build"; exit 2; }
 . "$support_directory/common.bash"
 create_wallets owner; mint_coins owner 10
 run_setup fleet down --dir fleet

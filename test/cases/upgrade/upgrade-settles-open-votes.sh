@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A fleet of release 4fc1787 stops with three payments in flight, and is upgraded. RELEASE=23ae138 starts from that release.
+# A fleet of release v0.4.0 stops with three payments in flight, and is upgraded. RELEASE=v0.3.0 starts from that release.
 #   held:     saved by its payee. Servers 14 to 24 hold the record, 12 and 13 their votes, and the others a rival's votes.
 #   won:      13 votes for its payee, 10 for a rival, and no record.
 #   pending:  10 votes for its payee.
@@ -9,7 +9,7 @@
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 current_binary=$(realpath "${LODESTONE:?}")
-LODESTONE=$(build_release "${RELEASE:-4fc1787}") || { echo "ERROR: the earlier release does not build"; exit 2; }
+LODESTONE=$(build_release "${RELEASE:-v0.4.0}") || { echo "ERROR: the earlier release does not build"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"; . "$support_directory/faults.bash"
 earlier_binary=$lodestone
 create_wallets payer held won pending later held-rival won-rival; mint_coins payer 4; run_setup wallet repair --dir payer

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# All 25 operators follow "Upgrade all servers together" from release 3ef1663. One payment is saved just before the servers stop.
+# All 25 operators follow "Upgrade all servers together" from release v0.2.0. One payment is saved just before the servers stop.
 # Nothing happens under the new release, and the operators go back with the procedure's snapshots and the old binary.
 # Expected: the payee still owns the coins. CONTROL=1 makes the payment before the procedure begins.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/earlier_release.bash"
 new_binary=$(realpath "${LODESTONE:?}") procedure=$(get_runbook_block "Upgrade all servers together")
-LODESTONE=$(build_release 3ef1663) || { echo "ERROR: cannot build 3ef1663"; exit 2; }
+LODESTONE=$(build_release v0.2.0) || { echo "ERROR: cannot build v0.2.0"; exit 2; }
 . "$support_directory/common.bash"
 create_wallets payer payee rival; mint_coins payer 5; send_payment payer 5 payment
 receive_payment() { run_setup wallet receive payment --dir payee; cat setup.log; }

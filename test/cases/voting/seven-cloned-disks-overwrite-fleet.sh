@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A rehearsal on clones of the 25 machines, under release 23ae138, pays 3 coins. After the upgrade, 7 production servers are restored in turn
+# A rehearsal on clones of the 25 machines, under release v0.3.0, pays 3 coins. After the upgrade, 7 production servers are restored in turn
 # from the rehearsal's disks. The other 18 serve throughout and contradict those records, so none of them may adopt one, and the owner must
 # still be able to spend. Run it from the project's root. CONTROL=1 restores 6 servers.
 support_directory=$(realpath "$(dirname "$0")/../support")
@@ -18,7 +18,7 @@ if [ "${1:-}" = rehearsal ]; then
 fi
 . "$support_directory/earlier_release.bash"
 current_binary=$LODESTONE
-LODESTONE=$(build_release 23ae138) || { echo "ERROR: 23ae138 does not build"; exit 2; }
+LODESTONE=$(build_release v0.3.0) || { echo "ERROR: v0.3.0 does not build"; exit 2; }
 . "$support_directory/common.bash"; . "$support_directory/daemon.bash"; . "$support_directory/faults.bash"
 create_wallets owner payee; mint_coins owner 3; sleep 1
 run_setup fleet down --dir fleet

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# docs/http-api.md: "A damaged wallet answers data_damaged, and the others keep working. "recover": true replaces it."
+# docs/accounts.md: a damaged wallet answers data_damaged, the others keep working, and "recover": true replaces it.
 # One bit flips in the branch page of wallet.db that links the newest wallets. CONTROL=1 flips it in the branch page of the oldest.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/common.bash"; . "$support_directory/database.bash"

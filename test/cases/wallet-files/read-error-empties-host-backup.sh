@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# docs/http-api.md: `wallet backup` gives a consistent backup beside the daemon.
+# docs/daemon.md: `wallet backup` gives a consistent backup beside the daemon.
 # Reads of a host's intact wallet.db fail with EIO during the backup. The command must fail, or its backup must have every history.
 # CONTROL=1 injects no error. This script needs strace.
 support_directory=$(realpath "$(dirname "$0")/../support")

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# docs/http-api.md: data_damaged means that the stored data is damaged, and "the message gives the way back". A repeated key pays once.
+# docs/accounts.md: a read that fails is not damage. A repeated key pays once.
 # Reads of a host's intact wallet.db fail with EIO during one request. Afterwards the disk works, and the client repeats an earlier send.
 # If the answer is data_damaged, the administrator does what the message says. The repeat must return the first payment.
 # A daemon that exits is started again. CONTROL=1 injects no error. This script needs strace.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Makes writes to wallet.db fail from some offset on, once a keyless `receive` or `send` prints its result. After exit code 1 the command is repeated.
+# Makes writes to wallet.db fail from some offset on, once a `receive` or `send` without a key prints its result. After exit code 1 the command is repeated.
 # The repeat must report the first operation. The offset is swept over the file. CONTROL=1 sets the offset beyond the end of the file.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$support_directory/common.bash"

@@ -101,8 +101,8 @@ func RunChild(ctx context.Context, input io.Reader, output io.Writer, logger *sl
 		WallClock: func() time.Time { return time.Now().Add(current.Load().ClockSkew) },
 		OnInstall: installs.addInstall, OnSync: installs.markSynced,
 		OnTableLoaded: func() { loadedAt.Store(new(time.Now())) },
-		WrapHost: func(host server.Host) server.Host {
-			return newFaultyHost(ctx, link.wrapHost(host), current.Load, w, self)
+		WrapDriver: func(driver server.Driver) server.Driver {
+			return newFaultyDriver(ctx, link.wrapDriver(driver), current.Load, w, self)
 		},
 		WrapHandler: func(handler daemon.Handler) daemon.Handler {
 			go writeStatus(ctx, output, func() childStatus {

@@ -47,12 +47,12 @@ func newHostLink(ctx context.Context, w *workload.Workload, self coin.ServerInde
 	}
 }
 
-type linkedHost struct {
-	server.Host
+type linkedDriver struct {
+	server.Driver
 	send func([]wire.Packet)
 }
 
-func (h linkedHost) SendPackets(packets []wire.Packet) { h.send(packets) }
+func (h linkedDriver) SendPackets(packets []wire.Packet) { h.send(packets) }
 
 type linkedHandler struct {
 	daemon.Handler
@@ -61,11 +61,11 @@ type linkedHandler struct {
 
 func (h linkedHandler) HandlePackets(packets []wire.Packet) { h.handle(packets) }
 
-func (l *hostLink) wrapHost(host server.Host) server.Host {
+func (l *hostLink) wrapDriver(driver server.Driver) server.Driver {
 	if l == nil {
-		return host
+		return driver
 	}
-	return linkedHost{host, l.buildDirection(l.drawReplyCount, host.SendPackets)}
+	return linkedDriver{driver, l.buildDirection(l.drawReplyCount, driver.SendPackets)}
 }
 
 func (l *hostLink) wrapHandler(handler daemon.Handler) daemon.Handler {

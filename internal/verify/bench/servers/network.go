@@ -12,9 +12,9 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// faultyHost delays a server's peer messages, and drops what it sends across a partition.
-type faultyHost struct {
-	server.Host
+// faultyDriver delays a server's peer messages, and drops what it sends across a partition.
+type faultyDriver struct {
+	server.Driver
 	getConditions func() *conditions
 	peerDelays    [coin.MaxServers]time.Duration
 	line          *delay.Line[peerMessage]
@@ -26,33 +26,33 @@ type peerMessage struct {
 	isUrgent bool
 }
 
-func newFaultyHost(
-	ctx context.Context, host server.Host, getConditions func() *conditions,
+func newFaultyDriver(
+	ctx context.Context, driver server.Driver, getConditions func() *conditions,
 	w *workload.Workload, self coin.ServerIndex,
-) server.Host {
-	h := &faultyHost{Host: host, getConditions: getConditions}
+) server.Driver {
+	h := &faultyDriver{Driver: driver, getConditions: getConditions}
 	for peer := range coin.ServerIndex(coin.MaxServers) {
 		h.peerDelays[peer] = w.GetPeerDelay(self, peer)
 	}
 	h.line = delay.NewLine(ctx, func(message peerMessage) {
-		host.SendPeer(message.peer, message.data, message.isUrgent)
+		driver.SendPeer(message.peer, message.data, message.isUrgent)
 	})
 	return h
 }
 
-func (h *faultyHost) SendPackets(packets []wire.Packet) {
+func (h *faultyDriver) SendPackets(packets []wire.Packet) {
 	if !h.getConditions().IsPartitioned {
-		h.Host.SendPackets(packets)
+		h.Driver.SendPackets(packets)
 	}
 }
 
-func (h *faultyHost) SendPeer(peer coin.ServerIndex, message []byte, urgent bool) {
+func (h *faultyDriver) SendPeer(peer coin.ServerIndex, message []byte, urgent bool) {
 	switch {
 	case h.getConditions().UnreachablePeers.Has(peer):
 	case h.peerDelays[peer] > 0:
 		h.line.Add(h.peerDelays[peer], peerMessage{peer, append([]byte(nil), message...), urgent})
 	default:
-		h.Host.SendPeer(peer, message, urgent)
+		h.Driver.SendPeer(peer, message, urgent)
 	}
 }
 

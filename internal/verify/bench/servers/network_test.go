@@ -24,7 +24,7 @@ var twoRegions = workload.Regions{
 
 // arrivalLog notes when packets and peer messages pass.
 type arrivalLog struct {
-	server.Host
+	server.Driver
 	daemon.Handler
 	mutex sync.Mutex
 	times []time.Time
@@ -66,9 +66,9 @@ func buildPackets(clientID uint32, stream uint64) []wire.Packet {
 func TestPeerMessagesTakeTheRoundTripOfTheirRegions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, log := &workload.Workload{Network: workload.Network{RoundTrip: 4}, Regions: twoRegions}, &arrivalLog{}
-		host := newFaultyHost(t.Context(), log, func() *conditions { return &conditions{} }, w, 19)
-		log.expectDelays(t, func() { host.SendPeer(0, nil, false) }, 7)
-		log.expectDelays(t, func() { host.SendPeer(20, nil, false) }, 152)
+		driver := newFaultyDriver(t.Context(), log, func() *conditions { return &conditions{} }, w, 19)
+		log.expectDelays(t, func() { driver.SendPeer(0, nil, false) }, 7)
+		log.expectDelays(t, func() { driver.SendPeer(20, nil, false) }, 152)
 	})
 }
 
@@ -92,14 +92,14 @@ func TestHostLinkAppliesTheRegionAndTheNAT(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &workload.Workload{Hosts: 1, Network: workload.Network{RoundTrip: 4}, Regions: twoRegions, NATTimeout: 30}
 		link, log := newHostLink(t.Context(), w, 20), &arrivalLog{}
-		host, handler := link.wrapHost(log), link.wrapHandler(log)
+		driver, handler := link.wrapDriver(log), link.wrapHandler(log)
 		time.Sleep(time.Minute)
 		log.expectDelays(t, func() { handler.HandlePackets(buildPackets(1, 0)) }, 102)
-		log.expectDelays(t, func() { host.SendPackets(buildPackets(1, 0)) }, 102)
+		log.expectDelays(t, func() { driver.SendPackets(buildPackets(1, 0)) }, 102)
 		time.Sleep(30 * time.Second)
 		log.expectDelays(t, func() { handler.HandlePackets(buildPackets(1, 7)) }, 102)
-		log.expectDelays(t, func() { host.SendPackets(buildPackets(1, 0)) })
-		log.expectDelays(t, func() { host.SendPackets(buildPackets(1, 7)) }, 102)
+		log.expectDelays(t, func() { driver.SendPackets(buildPackets(1, 0)) })
+		log.expectDelays(t, func() { driver.SendPackets(buildPackets(1, 7)) }, 102)
 		log.expectDelays(t, func() { handler.HandlePackets(buildPackets(control.AuditorClientBit, 7)) }, 0)
 		if traffic, expected := link.getTraffic(), (hostTraffic{3, 1, 1, 1}); traffic != expected {
 			t.Errorf("the traffic is %+v, expected %+v", traffic, expected)
@@ -111,9 +111,9 @@ func TestHostLinkLosesAndDuplicatesOnlyDatagrams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &workload.Workload{Hosts: 1, Network: workload.Network{RequestLoss: 1, Duplicate: 1}}
 		link, log := newHostLink(t.Context(), w, 0), &arrivalLog{}
-		host, handler := link.wrapHost(log), link.wrapHandler(log)
+		driver, handler := link.wrapDriver(log), link.wrapHandler(log)
 		log.expectDelays(t, func() { handler.HandlePackets(buildPackets(1, 0)) })
 		log.expectDelays(t, func() { handler.HandlePackets(buildPackets(1, 7)) }, 0)
-		log.expectDelays(t, func() { host.SendPackets(buildPackets(1, 0)) }, 0, 0)
+		log.expectDelays(t, func() { driver.SendPackets(buildPackets(1, 0)) }, 0, 0)
 	})
 }

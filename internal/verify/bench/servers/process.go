@@ -103,7 +103,7 @@ func (p *process) takeInstalls(start time.Time) (installs []control.Installs) {
 	for _, synced := range p.installs {
 		if !p.servingAt.IsZero() {
 			at := max(p.startedAt.Sub(start)+synced.At.Sub(p.startedAt), p.servingAt.Sub(start))
-			installs = append(installs, control.Installs{At: at, Versions: synced.Versions})
+			installs = append(installs, control.Installs{At: at, Versions: synced.listVersions()})
 		}
 	}
 	p.installs = nil

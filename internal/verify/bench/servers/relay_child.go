@@ -40,8 +40,8 @@ func runRelayChild(
 	return daemon.RunRelay(ctx, daemon.RelayOptions{
 		Fleet: description, Key: key, ListenIP: listenIP, Logger: logger,
 		LoadCertificate: func() (*fleet.RelayCertificate, error) { return certificate, nil },
-		WrapHost: func(host relay.Network) relay.Network {
-			return newFaultyHost(ctx, relayHost{host}, getConditions, w, operator)
+		WrapDriver: func(driver relay.Network) relay.Network {
+			return newFaultyDriver(ctx, relayDriver{driver}, getConditions, w, operator)
 		},
 		WrapHandler: func(node *relaynode.Node) daemon.RelayHandler {
 			go writeStatus(ctx, output, func() childStatus {
@@ -56,12 +56,12 @@ func runRelayChild(
 	})
 }
 
-// relayHost is the server.Host of a process without a disk.
-type relayHost struct{ relay.Network }
+// relayDriver is the server.Driver of a process without a disk.
+type relayDriver struct{ relay.Network }
 
-func (relayHost) RequestFlush() {}
+func (relayDriver) RequestFlush() {}
 
-// faultyRelayHandler delays what a separate relay receives from the servers, whose faultyHost covers only
+// faultyRelayHandler delays what a separate relay receives from the servers, whose faultyDriver covers only
 // their peers, and drops what it receives across a partition.
 type faultyRelayHandler struct {
 	daemon.RelayHandler

@@ -17,7 +17,7 @@ import (
 const maxHintBytes = 1 << 20
 
 // entryLog stands in for the disks of independent wallets, with one group-committed log. A record is a
-// wallet's client ID and the entries of one client.Host.Append.
+// wallet's client ID and the entries of one client.Driver.Append.
 type entryLog struct {
 	shard *shard
 	path  string
@@ -58,7 +58,7 @@ func createEntryLog(s *shard, path string) (*entryLog, error) {
 
 func (l *entryLog) remove() { _ = os.Remove(l.path) }
 
-// append is client.Host.Append for w.
+// append is client.Driver.Append for w.
 func (l *entryLog) append(w *wallet, entries []client.Entry, done func(error)) {
 	l.mutex.Lock()
 	b := &l.pending

@@ -196,7 +196,7 @@ func (s *shard) scheduleLateRival(p *payment, receive receiveFunc) {
 		payerCopy := s.newExtraWallet(int(p.payer.index))
 		running := payerCopy.openClient(slices.Values(p.payerCopy))
 		p.payerCopy = nil
-		running.Repair(p.coins, rivalRepairTimeout, func(int, int) {}, func(client.RepairReport, error) {
+		running.Repair(p.coins, rivalRepairTimeout, func(int, int) {}, func(client.RepairResult, error) {
 			payerCopy.submit(func() {
 				defer s.lateRivalCount.Add(-1)
 				running.Close()

@@ -24,7 +24,7 @@ const (
 	maxDeclineSize = wire.PacketHeaderSize + wire.MaxEnvelopeOverhead + wire.BundleHeaderSize
 )
 
-// wallet is one simulated wallet, across its crashes. It is the client.Host and
+// wallet is one simulated wallet, across its crashes. It is the client.Driver and
 // the client.Observer of its Client.
 type wallet struct {
 	shard *shard
@@ -128,7 +128,7 @@ func (w *wallet) newClient(entries iter.Seq[client.Entry]) *client.Client {
 	// A phone polls as soon as it resumes. So does a wallet whose only start is the one that the shard spreads.
 	pollsAtOnce := w.isSleeper || !w.hasCrashed && !s.members.GoesOffline[w.getGlobalIndex()]
 	config := client.Config{
-		Fleet: s.fleet, Seed: s.getSeed(int(w.index)), Host: w, ID: w.clientID,
+		Fleet: s.fleet, Seed: s.getSeed(int(w.index)), Driver: w, ID: w.clientID,
 		DisablePollSpread: s.plan.DisablePollSpread || pollsAtOnce,
 		Observer:          w, ForEach: runInParallel,
 	}
