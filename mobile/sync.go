@@ -70,7 +70,7 @@ func syncCoins(ctx context.Context, opened *wallet.Wallet) (*SyncResult, error) 
 		return nil, err
 	}
 	// A transfer that another payee has won is finished too. The history has its outcome.
-	if transfers, err := opened.Resume(ctx, wallet.ResumeRequest{}); err != nil {
+	if transfers, err := opened.Resume(ctx); err != nil {
 		return nil, err
 	} else if transfers.Pending > 0 {
 		return nil, transfers.Err()

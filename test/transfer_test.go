@@ -66,7 +66,7 @@ func TestHalfFinishedTransfer(t *testing.T) {
 
 			if test.cancelOutcome == eitherOutcome {
 				cancelled, cancelErr := payer.Cancel(f.newContext(longTimeout), wallet.CancelRequest{All: true})
-				resumed, resumeErr := payee.Resume(f.newContext(longTimeout), wallet.ResumeRequest{})
+				resumed, resumeErr := payee.Resume(f.newContext(longTimeout))
 				requireNoError(t, errors.Join(cancelErr, resumeErr))
 				if cancelled.Saved+cancelled.Taken != 2 || resumed.Saved != cancelled.Taken || resumed.Taken != cancelled.Saved {
 					t.Fatalf("the cancel gave %+v and the resume %+v, expected one winner of each coin", cancelled, resumed)

@@ -152,7 +152,7 @@ func (w *testWallet) cancelPayments(coinCount int, expected wallet.Outcome) {
 
 func (w *testWallet) resumeTransfers(coinCount int, expected wallet.Outcome) {
 	w.f.t.Helper()
-	result, err := w.Resume(w.f.newContext(longTimeout), wallet.ResumeRequest{})
+	result, err := w.Resume(w.f.newContext(longTimeout))
 	w.checkTransfer(result, err, coinCount, expected)
 }
 

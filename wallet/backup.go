@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,7 @@ import (
 	"example.com/lodestone/internal/walletstore"
 )
 
-// BackupOptions configures [Wallet.WriteBackup] and [Host.WriteBackup].
+// BackupOptions configures [Wallet.Backup].
 type BackupOptions struct {
 	// Passphrase encrypts the backup. If it is empty, whoever reads the backup can spend the coins.
 	Passphrase string
@@ -31,6 +32,15 @@ func (w *Wallet) WriteBackup(ctx context.Context, output io.Writer, options Back
 	return w.runOnOwnHost("WriteBackup", func() error {
 		return writeBackup(w.store.Export(ctx, options.SkipDamaged), w.Fleet(), output, options)
 	})
+}
+
+// Backup returns what [Wallet.WriteBackup] writes.
+func (w *Wallet) Backup(options BackupOptions) ([]byte, error) {
+	var text bytes.Buffer
+	if err := w.WriteBackup(context.Background(), &text, options); err != nil {
+		return nil, err
+	}
+	return text.Bytes(), nil
 }
 
 // WriteBackup is [Wallet.WriteBackup] for the host and all its wallets, each at an instant of its own.

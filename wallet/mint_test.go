@@ -55,7 +55,7 @@ func TestMintReplacesTheIDsThatAnotherHasWon(t *testing.T) {
 
 func TestLostIDsStayPendingUntilARepeatHasTheKey(t *testing.T) {
 	loser, _ := createLosingMint(t, "")
-	resumed := must(loser.Resume(t.Context(), wallet.ResumeRequest{}))
+	resumed := must(loser.Resume(t.Context()))
 	requireEqual(t, "pending and lost coins of the resume", [2]int{resumed.Pending, resumed.LostIDs}, [2]int{2, 2})
 	requireError(t, resumed.Err(), wallet.ErrNoQuorum)
 	loser.reopen(t)
@@ -70,7 +70,7 @@ func TestLostIDsStayPendingUntilARepeatHasTheKey(t *testing.T) {
 	})
 
 	requireOutcomes(t, must(loser.Mint(t.Context(), buildMintRequest(3, ""))), "[saved saved saved]")
-	requireOutcomes(t, must(loser.Resume(t.Context(), wallet.ResumeRequest{})), "[]")
+	requireOutcomes(t, must(loser.Resume(t.Context())), "[]")
 	requireHistoryAddsUp(t, loser.Wallet, 3)
 }
 
@@ -89,7 +89,7 @@ func TestRestoredWalletDoesNotReplaceLostIDsAgain(t *testing.T) {
 	for _, isLossKnown := range []bool{false, true} {
 		original, _ := createLosingMint(t, "batch")
 		if isLossKnown {
-			must(original.Resume(t.Context(), wallet.ResumeRequest{}))
+			must(original.Resume(t.Context()))
 		}
 		backup := createBackup(original, wallet.BackupOptions{})
 		requireOutcomes(t, must(original.Mint(t.Context(), buildMintRequest(3, "batch"))), "[saved saved saved]")
@@ -144,7 +144,7 @@ func TestInvalidMintNamesTheMintKey(t *testing.T) {
 	w := createTestWallet(t, 0)
 	requireError(t, w.StoreMint(t.Context(), fleet.GenerateMintKey(), 1, ""), nil)
 	w.reopen(t)
-	err := must(w.Resume(t.Context(), wallet.ResumeRequest{})).Err()
+	err := must(w.Resume(t.Context())).Err()
 	requireError(t, err, wallet.ErrUnknownCoin)
 	requireEqual(t, "mention of the mint key", strings.Contains(err.Error(), "the mint key was replaced"), true)
 }

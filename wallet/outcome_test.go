@@ -193,7 +193,7 @@ func TestResumeEndsAVersion2IntentOfAFinishedOperation(t *testing.T) {
 	requireError(t, shop.StoreIntentWithoutOperation(sendCoins(t, payer.Wallet, 1).Payment), nil)
 	shop.reopen(t)
 	requireOutcomes(t, must(payer.Cancel(t.Context(), wallet.CancelRequest{All: true})), "[saved]")
-	requireOutcomes(t, must(shop.Resume(t.Context(), wallet.ResumeRequest{})), "[taken]")
+	requireOutcomes(t, must(shop.Resume(t.Context())), "[taken]")
 	requireEqual(t, "incoming count", shop.Balance().Incoming, 0)
 }
 

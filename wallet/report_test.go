@@ -42,13 +42,13 @@ func runUntilOwned(t *testing.T, w *testWallet, ownedCount int) {
 func TestUnreportedReceiveSurvivesRestartsAndResume(t *testing.T) {
 	shops, payments := createPendingReceives(t, 4, func(shops []*testWallet, _ []*wallet.Payment) {
 		shops[0].reopen(t)
-		requireOutcomes(t, must(shops[1].Resume(startShortTimeout(t), wallet.ResumeRequest{})), "[pending]")
+		requireOutcomes(t, must(shops[1].Resume(startShortTimeout(t))), "[pending]")
 	})
 	for _, shop := range shops {
 		runUntilOwned(t, shop, 1)
 	}
 	shops[2].reopen(t)
-	requireOutcomes(t, must(shops[3].Resume(t.Context(), wallet.ResumeRequest{})), "[]")
+	requireOutcomes(t, must(shops[3].Resume(t.Context())), "[]")
 	for index, shop := range shops {
 		requireOutcomes(t, receivePayment(t, shop.Wallet, payments[index]), "[saved]")
 		shop.reopen(t)
@@ -65,7 +65,7 @@ func TestConcurrentCallsReportOneReceiveOnce(t *testing.T) {
 		calls.Go(func() {
 			results[0][0] = must(shops[0].Receive(ctx, wallet.ReceiveRequest{Payment: payments[0], IdempotencyKey: "order"}))
 		})
-		calls.Go(func() { results[1][0] = must(shops[1].Resume(ctx, wallet.ResumeRequest{})) })
+		calls.Go(func() { results[1][0] = must(shops[1].Resume(ctx)) })
 		waitUntil(t, "the key has the operation", func() bool { return hasOperation(shops[0].Wallet, "order") })
 		for index, shop := range shops {
 			calls.Go(func() { results[index][1] = must(shop.Receive(ctx, wallet.ReceiveRequest{Payment: payments[index]})) })
@@ -85,7 +85,7 @@ func TestResumeReportsTheWholeOperation(t *testing.T) {
 		requireOutcomes(t, must(shop.Receive(ctx, wallet.ReceiveRequest{Payment: payment})), "[already_received pending]")
 		shop.reopen(t)
 	})
-	requireOutcomes(t, must(shop.Resume(t.Context(), wallet.ResumeRequest{})), "[already_received saved]")
+	requireOutcomes(t, must(shop.Resume(t.Context())), "[already_received saved]")
 	requireOutcomes(t, receivePayment(t, shop.Wallet, payment), "[already_received already_received]")
 }
 
@@ -197,8 +197,8 @@ func TestPartlySavedReceiveOfVersion2IsReportedOnce(t *testing.T) {
 	shop.reopen(t)
 	runUntilOwned(t, shop, 1)
 	shop.reopen(t)
-	requireOutcomes(t, must(shop.Resume(t.Context(), wallet.ResumeRequest{})), "[saved saved]")
-	requireOutcomes(t, must(shop.Resume(t.Context(), wallet.ResumeRequest{})), "[]")
+	requireOutcomes(t, must(shop.Resume(t.Context())), "[saved saved]")
+	requireOutcomes(t, must(shop.Resume(t.Context())), "[]")
 }
 
 func TestResumeReportsAPendingReceiveOfVersion2ThatADaemonFinished(t *testing.T) {
@@ -213,7 +213,7 @@ func TestResumeReportsAPendingReceiveOfVersion2ThatADaemonFinished(t *testing.T)
 
 // resumeAsCommand resumes under a deferral, and marks the result as reported.
 func resumeAsCommand(t *testing.T, w *testWallet) wallet.TransferResult {
-	result := must(w.Resume(t.Context(), wallet.ResumeRequest{IsDeferred: true}))
+	result := must(w.ResumeDeferred(t.Context()))
 	requireError(t, w.MarkReported(result.Unreported...), nil)
 	return result
 }
@@ -230,7 +230,7 @@ func TestDeferredSendIsRepeatedWithItsStateUntilItIsReported(t *testing.T) {
 	cancelled := []wallet.CoinID{must(w.Operation(sends[0].ID)).Coins[0], must(w.Operation(sends[1].ID)).Coins[0]}
 	requireOutcomes(t, must(w.Cancel(t.Context(), wallet.CancelRequest{Coins: cancelled})), "[saved saved]")
 	receivePayment(t, w.Wallet, sends[2].Payment)
-	requireOutcomes(t, must(w.Resume(t.Context(), wallet.ResumeRequest{})), "[]")
+	requireOutcomes(t, must(w.Resume(t.Context())), "[]")
 	w.reopen(t)
 	states := []wallet.PaymentState{wallet.PaymentCancelled, wallet.PaymentPartlyCancelled, wallet.PaymentClaimed, wallet.PaymentOpen}
 	for index, expected := range states {

@@ -63,7 +63,7 @@ func TestRestoredCancelCallsOnlyAProvenClaimCertain(t *testing.T) {
 	requireError(t, must(shop.Rotate(t.Context(), wallet.RotateRequest{Coins: must(payer.Operation(cancelled.ID)).Coins})).Err(), nil)
 
 	restored := must(restoreHost(t, backup).Wallet("payer"))
-	requireOutcomes(t, must(restored.Resume(t.Context(), wallet.ResumeRequest{})), "[taken taken]")
+	requireOutcomes(t, must(restored.Resume(t.Context())), "[taken taken]")
 	must(restored.ResumeRestore(t.Context(), nil))
 	for id, expected := range map[wallet.OperationID]string{cancelled.ID: "1 1 false", claimed.ID: "1 0 true"} {
 		send := must(restored.Operation(id))

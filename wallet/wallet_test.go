@@ -201,7 +201,7 @@ func TestCancelledContextAndCloseEndCalls(t *testing.T) {
 
 		results := make(chan error)
 		go func() { results <- w.Run(t.Context()) }()
-		go func() { _, err := w.Resume(t.Context(), wallet.ResumeRequest{}); results <- err }()
+		go func() { _, err := w.Resume(t.Context()); results <- err }()
 		requireError(t, w.Close(), nil)
 		requireError(t, <-results, wallet.ErrClosed)
 		requireError(t, <-results, wallet.ErrClosed)

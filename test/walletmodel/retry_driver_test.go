@@ -81,7 +81,7 @@ func (d *concurrentDriver) makeCall(c call) (result answer, err error) {
 	case wallet.KindRotate:
 		result.TransferResult, err = w.Rotate(ctx, wallet.RotateRequest{IdempotencyKey: key})
 	default:
-		result.TransferResult, err = w.Resume(ctx, wallet.ResumeRequest{})
+		result.TransferResult, err = w.Resume(ctx)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = errNoAnswer

@@ -125,7 +125,7 @@ func newResumeCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: runWithWallet(func(command *cobra.Command, _ []string, w *wallet.Wallet) error {
 			err := runTransfer(command, w, "Saved", func(ctx context.Context, w *wallet.Wallet) (wallet.TransferResult, error) {
-				return w.Resume(ctx, wallet.ResumeRequest{IsDeferred: true})
+				return w.ResumeDeferred(ctx)
 			}, w)
 			return cmp.Or(resumeRestore(command, w), err)
 		}),
