@@ -22,9 +22,6 @@ import (
 func bindListener(t testing.TB, address string, options ListenerOptions) *Listener {
 	t.Helper()
 	listener, err := Listen(address, options)
-	for errors.Is(err, syscall.EADDRINUSE) && strings.HasSuffix(address, ":0") {
-		listener, err = Listen(address, options) // The free TCP port was a busy UDP port.
-	}
 	if err != nil && strings.HasPrefix(address, "[") {
 		t.Skipf("no IPv6 loopback: %v", err)
 	}

@@ -7,13 +7,17 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"example.com/lodestone/internal/wire"
 )
 
 const (
+	// maxPortAttempts bounds the ports that Listen tries for port 0.
+	maxPortAttempts   = 100
 	defaultMaxStreams = 32768
 	// reservedDescriptors is how many file descriptors wallet connections leave to the store and the peer links.
 	reservedDescriptors = 1024
@@ -53,8 +57,18 @@ type Listener struct {
 }
 
 // Listen binds address for UDP and TCP: for a host name, each of its addresses.
-// Packets wait in the kernel until Start.
+// Port 0 selects a port that is free for both. Packets wait in the kernel until Start.
 func Listen(address string, options ListenerOptions) (*Listener, error) {
+	// The kernel selects a port that is free for TCP, whether or not a UDP socket has it.
+	for attemptCount := 1; ; attemptCount++ {
+		l, err := listenOnce(address, options)
+		if !errors.Is(err, syscall.EADDRINUSE) || !strings.HasSuffix(address, ":0") || attemptCount == maxPortAttempts {
+			return l, err
+		}
+	}
+}
+
+func listenOnce(address string, options ListenerOptions) (*Listener, error) {
 	descriptorLimit := GetDescriptorLimit()
 	options.ReaderCount = cmp.Or(options.ReaderCount, min(runtime.GOMAXPROCS(0), maxReaders))
 	options.MaxStreams = cmp.Or(options.MaxStreams, min(defaultMaxStreams, max(descriptorLimit-reservedDescriptors, descriptorLimit/2)))

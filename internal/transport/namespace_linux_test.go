@@ -243,3 +243,25 @@ func TestClientReportsLocalErrors(t *testing.T) {
 		requireLocalError(client, true, "too many open files")
 	})
 }
+
+func TestListenOnAnyPortSkipsPortsThatUDPUses(t *testing.T) {
+	testenv.RunInNamespace(t, func() {
+		const firstPort, portCount = 40000, 16
+		testenv.RunShell(t, fmt.Sprintf("echo %d %d >/proc/sys/net/ipv4/ip_local_port_range", firstPort, firstPort+portCount-1))
+		// Linux gives listeners odd ports, so this takes half of those.
+		for port := firstPort + 1; port < firstPort+portCount; port += 4 {
+			socket, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer socket.Close()
+		}
+		for range 100 {
+			listener, err := Listen("127.0.0.1:0", ListenerOptions{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			_ = listener.Close()
+		}
+	})
+}

@@ -32,7 +32,6 @@ func (s *shard) initializeWallets(ctx context.Context) error {
 		s.tracker.SetIncarnations(entry.Server, count)
 	}
 	s.forEachWallet(func(index int, w *wallet) {
-		w.initialize(s, index, uint32(index))
 		w.update(func() { w.isSleeper = s.members.Sleeps[s.members.FirstWallet+index] })
 	})
 	go s.auditor.InspectFractures(s.ctx)

@@ -100,6 +100,8 @@ func (s *shard) open() error {
 	}
 	s.members = workload.NewPopulation(s.workload, s.plan.ShardCount).GetShard(s.Index)
 	s.wallets = make([]wallet, s.members.WalletCount)
+	// An envelope can arrive as soon as the sockets are open.
+	s.forEachWallet(func(index int, w *wallet) { w.initialize(s, index, uint32(index)) })
 	s.lastClientID.Store(uint32(len(s.wallets)))
 	s.snapshots = map[int]*fracture.Snapshot{}
 	s.measurement.Store(&measurement{})
