@@ -31,7 +31,7 @@ type deployment struct {
 // TestDeploymentFiles runs the commands of the Compose file. It then replaces a server, the relay
 // and the host by those of the Kubernetes manifests, and adds the host of the systemd unit.
 func TestDeploymentFiles(t *testing.T) {
-	testenv.RunInNamespace(t, func() {
+	testenv.RunFleetInNamespace(t, func() {
 		d := &deployment{composeProject: createComposeProject(createEngine(t))}
 		d.startServices()
 		d.createClient()

@@ -8,9 +8,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"testing"
 	"time"
+
+	"example.com/lodestone/internal/testenv"
 )
 
 // binaryVariable names the lodestone binary under test. Without it, TestMain builds one.
@@ -35,14 +36,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// fleetSlots gives each parallel test four cores, since its servers would otherwise starve those of the others.
-var fleetSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
-
 // runInParallel is t.Parallel for a test that runs a fleet or a compiler.
 func runInParallel(t *testing.T) {
 	t.Parallel()
-	fleetSlots <- struct{}{}
-	t.Cleanup(func() { <-fleetSlots })
+	t.Cleanup(testenv.WaitForFleetSlot())
 }
 
 func requireNoError(t *testing.T, err error) {

@@ -102,17 +102,27 @@ func (f *testFleet) executeScript(server int, script string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), scriptTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "bash", "-euc", standIns+script)
-	var stderr strings.Builder
-	command.Dir, command.Stderr, command.WaitDelay = f.root, &stderr, time.Second
+	// With pipes, Run would also wait for the script's background processes.
+	outputDirectory := f.t.TempDir()
+	stdout, stdoutErr := os.Create(filepath.Join(outputDirectory, "stdout"))
+	stderr, stderrErr := os.Create(filepath.Join(outputDirectory, "stderr"))
+	if err := errors.Join(stdoutErr, stderrErr); err != nil {
+		return "", err
+	}
+	defer stdout.Close()
+	defer stderr.Close()
+	command.Dir, command.Stdout, command.Stderr = f.root, stdout, stderr
 	command.Env = append(os.Environ(), "PATH="+machine+"/bin:"+f.root+":"+os.Getenv("PATH"), "GOMAXPROCS=2", "no_proxy=*",
 		"server="+strconv.Itoa(server), "host="+f.hosts[server],
 		fmt.Sprintf("operator_directory=operator-%02d", server))
 	if f.Fleet != nil {
 		command.Env = append(command.Env, "runtime_directory="+f.GetRuntimeDirectory(server))
 	}
-	output, err := command.Output()
-	if err != nil {
-		return "", fmt.Errorf("server %d: %w\n%s\n%s%s", server, err, script, output, stderr.String())
+	runErr := command.Run()
+	output, outputErr := os.ReadFile(stdout.Name())
+	errorOutput, errorOutputErr := os.ReadFile(stderr.Name())
+	if err := errors.Join(runErr, outputErr, errorOutputErr); err != nil {
+		return "", fmt.Errorf("server %d: %w\n%s\n%s%s", server, err, script, output, errorOutput)
 	}
 	return string(output), nil
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/localfleet"
 	"example.com/lodestone/internal/server"
+	"example.com/lodestone/internal/testenv"
 )
 
 const (
@@ -56,6 +57,7 @@ func acquireFleet(t testing.TB) *testFleet {
 	}
 	fleetSlots <- struct{}{}
 	t.Cleanup(func() { <-fleetSlots })
+	t.Cleanup(testenv.WaitForFleetSlot())
 	f := &testFleet{t: t}
 	select {
 	case takeFleet := <-idleFleets:

@@ -23,6 +23,7 @@ import (
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/store"
+	"example.com/lodestone/internal/testenv"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/internal/wire"
@@ -42,6 +43,7 @@ func createOwnFleet(t *testing.T, create func(directory string, options localfle
 	t.Parallel()
 	fleetSlots <- struct{}{}
 	t.Cleanup(func() { <-fleetSlots })
+	t.Cleanup(testenv.WaitForFleetSlot())
 	created, err := create(filepath.Join(t.TempDir(), "fleet"), localfleet.Options{Binary: binaryPath})
 	requireNoError(t, err)
 	f := &testFleet{Fleet: created, t: t}

@@ -28,7 +28,7 @@ func runBehindRouter(t *testing.T, test func(r *router)) {
 	for _, program := range []string{"nft", "nsenter", "tc"} {
 		testenv.RequireProgram(t, program)
 	}
-	testenv.RunInNamespace(t, func() {
+	testenv.RunFleetInNamespace(t, func() {
 		testenv.RunShell(t, `
 			mount -t tmpfs tmpfs /run
 			ip netns add router

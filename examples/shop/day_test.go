@@ -12,7 +12,10 @@ import (
 	"example.com/lodestone/internal/testenv"
 )
 
-func init() { testenv.WaitForFleetSlot() }
+func init() {
+	testenv.EnterPrivateNetwork()
+	testenv.WaitForFleetSlot()
+}
 
 func TestDayPrintsTheOutputInTheReadme(t *testing.T) {
 	o := options{program: filepath.Join(t.TempDir(), "lodestone"), databaseURL: testenv.StartPostgres(t).GetURL()}

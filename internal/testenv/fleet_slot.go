@@ -7,34 +7,42 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
 )
 
-// coresPerFleetSlot is what one package's fleets need. The 25 servers of an idle fleet use about 0.6 cores.
-const coresPerFleetSlot = 8
+// coresPerFleet is what a fleet needs, so that short timeouts end only in the outages that a test causes.
+const coresPerFleet = 4
 
-// fleetSlot stays locked until the process exits.
-var fleetSlot *flock.Flock
+// heldSlots keeps the locks of WaitForFleetSlot from the garbage collector, which would close their files.
+var heldSlots sync.Map
 
-// WaitForFleetSlot bounds how many packages of one 'go test' run fleets at once, since they would starve each other
-// until their timeouts pass. A package that starts fleets calls it from init. In a child process it does nothing.
-func WaitForFleetSlot() {
-	if !slices.Contains(os.Args, "-test.paniconexit0") || slices.Contains(os.Args, "-test.fuzzworker") {
-		return
+// isStartedByGoTest is false in a process that a test or the fuzzer has started.
+func isStartedByGoTest() bool {
+	return slices.Contains(os.Args, "-test.paniconexit0") && !slices.Contains(os.Args, "-test.fuzzworker")
+}
+
+// WaitForFleetSlot bounds how many fleets the packages of one 'go test' run at once, since they would starve each other
+// until their timeouts pass. A parallel test holds a slot while its fleet runs. A package that runs one fleet at a time
+// calls it from init instead, and never calls release. In a child process it does nothing.
+func WaitForFleetSlot() (release func()) {
+	if !isStartedByGoTest() {
+		return func() {}
 	}
 	// The go command puts each test binary in a subdirectory of one temporary directory.
 	directory := filepath.Dir(filepath.Dir(os.Args[0]))
 	for ; ; time.Sleep(100 * time.Millisecond) {
-		for slot := range (runtime.GOMAXPROCS(0) + coresPerFleetSlot - 1) / coresPerFleetSlot {
-			fleetSlot = flock.New(filepath.Join(directory, fmt.Sprintf("fleet-slot-%d.lock", slot)))
-			isLocked, err := fleetSlot.TryLock()
+		for index := range max(runtime.GOMAXPROCS(0)/coresPerFleet, 1) {
+			slot := flock.New(filepath.Join(directory, fmt.Sprintf("fleet-slot-%d.lock", index)))
+			isLocked, err := slot.TryLock()
 			if err != nil {
 				log.Fatal(err)
 			}
 			if isLocked {
-				return
+				heldSlots.Store(slot, nil)
+				return func() { heldSlots.Delete(slot); _ = slot.Unlock() }
 			}
 		}
 	}

@@ -11,10 +11,7 @@ import (
 	"testing"
 )
 
-const (
-	namespaceVariable      = "LODESTONE_TEST_IN_NAMESPACE"
-	privateNetworkVariable = "LODESTONE_TEST_IN_PRIVATE_NETWORK"
-)
+const namespaceVariable = "LODESTONE_TEST_IN_NAMESPACE"
 
 // buildNamespaceAttributes returns the attributes of a child that is root in its own user, network and mount namespaces.
 func buildNamespaceAttributes() *syscall.SysProcAttr {
@@ -26,26 +23,21 @@ func buildNamespaceAttributes() *syscall.SysProcAttr {
 	}
 }
 
-// RunInPrivateNetwork runs m with a loopback interface of its own, where a reused port gets no datagrams
-// from other processes, and returns the exit code. Without namespaces or ip, it runs m in this process.
-func RunInPrivateNetwork(m *testing.M) int {
-	if _, err := exec.LookPath("ip"); err != nil || os.Getenv(privateNetworkVariable) != "" {
-		return m.Run()
-	}
-	child := exec.Command("sh", append([]string{"-ec", `ip link set lo up; exec "$0" "$@"`}, os.Args...)...)
-	child.Env, child.Stdout, child.Stderr = append(os.Environ(), privateNetworkVariable+"=1"), os.Stdout, os.Stderr
-	child.SysProcAttr = buildNamespaceAttributes()
-	if child.Start() != nil {
-		return m.Run()
-	}
-	_ = child.Wait() // The exit code reports a failure.
-	return child.ProcessState.ExitCode()
-}
-
 // RunInNamespace runs test, the whole body of the top-level test t, in a child
 // process with its own network and mount namespaces. The only interface there
 // is loopback, so no packet leaves the namespace.
 func RunInNamespace(t *testing.T, test func()) {
+	t.Helper()
+	runInNamespace(t, false, test)
+}
+
+// RunFleetInNamespace is RunInNamespace for a test that starts a fleet. It calls WaitForFleetSlot.
+func RunFleetInNamespace(t *testing.T, test func()) {
+	t.Helper()
+	runInNamespace(t, true, test)
+}
+
+func runInNamespace(t *testing.T, hasFleet bool, test func()) {
 	t.Helper()
 	RequireProgram(t, "ip")
 	if os.Getenv(namespaceVariable) != "" {
@@ -54,6 +46,9 @@ func RunInNamespace(t *testing.T, test func()) {
 		return
 	}
 	t.Parallel()
+	if hasFleet {
+		t.Cleanup(WaitForFleetSlot())
+	}
 	var output bytes.Buffer
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=5m", "-test.run=^"+regexp.QuoteMeta(t.Name())+"$")
 	child.Env, child.Stdout, child.Stderr = append(os.Environ(), namespaceVariable+"=1"), &output, &output

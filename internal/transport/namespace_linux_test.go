@@ -19,8 +19,6 @@ import (
 )
 
 // The tests count datagrams, and servers of other tests push to the ports of closed wallets.
-func TestMain(m *testing.M) { os.Exit(testenv.RunInPrivateNetwork(m)) }
-
 // replaceFile mounts a file with content over path, within the namespace.
 func replaceFile(t *testing.T, path, content string) {
 	t.Helper()

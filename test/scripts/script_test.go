@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -17,10 +16,7 @@ import (
 	"example.com/lodestone/internal/testenv/fleetscript"
 )
 
-// coresPerScript is what a fleet needs, so that short timeouts end only in the outages that a script causes.
-const coresPerScript = 4
-
-func init() { testenv.WaitForFleetSlot() }
+func init() { testenv.EnterPrivateNetwork() }
 
 func TestScripts(t *testing.T) {
 	binary := filepath.Join(t.TempDir(), "lodestone")
@@ -32,18 +28,10 @@ func TestScripts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	slots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerScript))
 	for _, subject := range subjects {
 		t.Run(subject.Name(), func(t *testing.T) {
 			t.Parallel()
-			params := fleetscript.NewParams(filepath.Join("testdata", subject.Name()), binary)
-			createFleet := params.Setup
-			params.Setup = func(env *testscript.Env) error {
-				slots <- struct{}{}
-				env.Defer(func() { <-slots })
-				return createFleet(env)
-			}
-			testscript.Run(t, params)
+			testscript.Run(t, fleetscript.NewParams(filepath.Join("testdata", subject.Name()), binary))
 		})
 	}
 }

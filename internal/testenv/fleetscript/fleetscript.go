@@ -16,6 +16,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"example.com/lodestone/internal/localfleet"
+	"example.com/lodestone/internal/testenv"
 )
 
 type fleetKey struct{}
@@ -26,6 +27,7 @@ func NewParams(directory, binary string) testscript.Params {
 	return testscript.Params{
 		Dir: directory,
 		Setup: func(env *testscript.Env) error {
+			env.Defer(testenv.WaitForFleetSlot())
 			servers, err := localfleet.Create(filepath.Join(env.WorkDir, "fleet"), localfleet.Options{Binary: binary})
 			if err != nil {
 				return err

@@ -2,4 +2,7 @@ package walletmodel_test
 
 import "example.com/lodestone/internal/testenv"
 
-func init() { testenv.WaitForFleetSlot() }
+func init() {
+	testenv.EnterPrivateNetwork()
+	testenv.WaitForFleetSlot()
+}

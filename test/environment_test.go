@@ -2,4 +2,4 @@ package test
 
 import "example.com/lodestone/internal/testenv"
 
-func init() { testenv.WaitForFleetSlot() }
+func init() { testenv.EnterPrivateNetwork() }

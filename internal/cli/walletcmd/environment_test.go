@@ -2,4 +2,4 @@ package walletcmd_test
 
 import "example.com/lodestone/internal/testenv"
 
-func init() { testenv.WaitForFleetSlot() }
+func init() { testenv.EnterPrivateNetwork() }

@@ -1,5 +1,0 @@
-package main
-
-import "example.com/lodestone/internal/testenv"
-
-func init() { testenv.WaitForFleetSlot() }

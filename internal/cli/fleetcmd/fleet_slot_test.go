@@ -1,5 +1,0 @@
-package fleetcmd_test
-
-import "example.com/lodestone/internal/testenv"
-
-func init() { testenv.WaitForFleetSlot() }

@@ -1,0 +1,8 @@
+package daemon_test
+
+import "example.com/lodestone/internal/testenv"
+
+func init() {
+	testenv.EnterPrivateNetwork()
+	testenv.WaitForFleetSlot()
+}

@@ -1,0 +1,5 @@
+package fleetwatch
+
+import "example.com/lodestone/internal/testenv"
+
+func init() { testenv.EnterPrivateNetwork() }

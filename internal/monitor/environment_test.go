@@ -1,0 +1,5 @@
+package monitor
+
+import "example.com/lodestone/internal/testenv"
+
+func init() { testenv.EnterPrivateNetwork() }

@@ -1,0 +1,5 @@
+package explorer
+
+import "example.com/lodestone/internal/testenv"
+
+func init() { testenv.LowerPriority() }

@@ -1,0 +1,5 @@
+package simulator
+
+import "example.com/lodestone/internal/testenv"
+
+func init() { testenv.LowerPriority() }

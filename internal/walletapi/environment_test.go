@@ -1,0 +1,8 @@
+package walletapi_test
+
+import "example.com/lodestone/internal/testenv"
+
+func init() {
+	testenv.EnterPrivateNetwork()
+	testenv.WaitForFleetSlot()
+}

@@ -1,5 +1,0 @@
-package walletapi_test
-
-import "example.com/lodestone/internal/testenv"
-
-func init() { testenv.WaitForFleetSlot() }

@@ -1,0 +1,5 @@
+package walletnet
+
+import "example.com/lodestone/internal/testenv"
+
+func init() { testenv.EnterPrivateNetwork() }

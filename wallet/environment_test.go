@@ -1,0 +1,8 @@
+package wallet_test
+
+import "example.com/lodestone/internal/testenv"
+
+func init() {
+	testenv.EnterPrivateNetwork()
+	testenv.WaitForFleetSlot()
+}

@@ -1,0 +1,5 @@
+package webhook_test
+
+import "example.com/lodestone/internal/testenv"
+
+func init() { testenv.EnterPrivateNetwork() }
