@@ -151,3 +151,16 @@ func requireStableReopen(t *testing.T, s *Store) {
 		t.Fatalf("damage %v and counts %+v, expected none and %+v", reopened.GetDamage(), reopened.GetCounts(), s.GetCounts())
 	}
 }
+
+// The release that wrote the source must open an upgrade's copy.
+func TestRestoreEditsNoEarlierFormat(t *testing.T) {
+	fileSystem := loadGoldenFiles(t, version2Path)
+	options := newOptions(fileSystem)
+	options.DataDirectory = "/copy"
+	requireNoError(t, RestoreWithMeta(options, "/data", func([]byte) []byte { return []byte("edited") }))
+	requireNoError(t, fileSystem.Remove("/copy/"+logEndName)) // As the runbook does.
+	copied := bytes.ReplaceAll(dumpDirectory(t, fileSystem, "/copy"), []byte("/copy/"), []byte("/data/"))
+	if expected := dumpDirectory(t, fileSystem, "/data"); !bytes.Equal(copied, expected) {
+		t.Errorf("the copy has the files\n%s\nexpected those of the source:\n%s", copied, expected)
+	}
+}

@@ -24,7 +24,8 @@ func Restore(options Options, snapshotDirectory string) error {
 }
 
 // RestoreWithMeta is [Restore] with the metadata that editMeta returns for the snapshot's. No crash leaves a store without the edit.
-// editMeta must not modify its argument, and must return it for a snapshot of an earlier format version.
+// editMeta must not modify its argument. A snapshot of an earlier format version stays unedited, since the release
+// that wrote it could not read the edit.
 func RestoreWithMeta(options Options, snapshotDirectory string, editMeta func(meta []byte) []byte) error {
 	if err := restore(&options, snapshotDirectory, editMeta); err != nil {
 		return fmt.Errorf("restore %s from %s: %w", options.DataDirectory, snapshotDirectory, err)
@@ -63,7 +64,7 @@ func restore(options *Options, snapshotDirectory string, editMeta func([]byte) [
 		return err
 	}
 	plan.end = loaded.durable
-	if meta := editMeta(loaded.meta); !bytes.Equal(meta, loaded.meta) {
+	if meta := editMeta(loaded.meta); plan.manifest.version == formatVersion && !bytes.Equal(meta, loaded.meta) {
 		logPath, start := options.getLogPath(loaded.logSequence), loaded.durable
 		plan.end = start.advance(appendMetaEntry(nil, meta))
 		plan.finish = func() error { return appendMetaBatch(fileSystem, logPath, start, meta) }

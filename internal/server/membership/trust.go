@@ -23,6 +23,7 @@ func TrustDisk(options store.Options, overridden ...uint64) error {
 }
 
 // RestoreDisk is [store.Restore] without the mark of [TrustDisk], which covers one recovery of the marked disk and none of a copy.
+// Data of an earlier format keeps its mark, which overrides no incarnation in this release.
 func RestoreDisk(options store.Options, snapshotDirectory string) error {
 	return store.RestoreWithMeta(options, snapshotDirectory, func(meta []byte) []byte {
 		// A start reports an invalid lineage. One without the mark keeps its version, for the release that wrote it.
