@@ -252,7 +252,7 @@ func TestRunbook(t *testing.T) {
 	t.Parallel()
 	for name, procedures := range map[string][]func(*testFleet){
 		"single servers": {testSnapshotAndRestore, testDiskReplacement, testRestartAfterPanic, testRollingUpgrade},
-		"all servers":    {testPowerLoss, testFencedCoins},
+		"all servers":    {testPowerLoss, testFencedCoins, testRevocationOutlastsTheDisk},
 		"fleet file": {
 			testSnapshotOnAllServers, testMove, testDeparture, testLeakedServerKey, testLeakedMintKey,
 			testRestoreFromBeforeSuccessions, testOutdatedFleetFiles, testLostOperatorKey,
@@ -334,6 +334,24 @@ func testDiskReplacement(f *testFleet) {
 	f.replaceDisk(servers[7], "")
 	f.waitForFracturedCoins(20, servers...)
 	f.runScript(0, `until curl --silent "http://$host:7402/metrics/fleet" | grep -x 'lodestone_fleet_at_risk_coins 20'; do sleep 0.2; done`)
+}
+
+// Each step leaves another source of the revocation: the runbook's copy, a snapshot, its restore, and a move's copy.
+func testRevocationOutlastsTheDisk(f *testFleet) {
+	const server, restore = 20, "lodestone server restore --dir /var/lib/lodestone --yes /var/backups/lodestone"
+	const certify = "lodestone server certify --dir /var/lib/lodestone --output relay/certificate.toml relay/relay.toml"
+	f.runScript(server, "lodestone relay init --dir relay --ip 127.0.2.1\n"+certify+"\nrm relay/certificate.toml")
+	f.runScript(server, "cd relay\n"+f.getCommands("Revoke a relay", "Revoke a relay"))
+	for _, step := range []struct{ beforeLoss, beforeStart string }{
+		{},
+		{beforeLoss: f.getCommands("Take a snapshot") + "rm /var/backups/lodestone/revoked-*"},
+		{beforeStart: "rm /var/lib/lodestone/revoked-*; " + restore},
+		{beforeLoss: "rm -r /var/backups/lodestone/*; new_host=$host\n" + f.getBlocks("Move a server to a new address")[1]},
+	} {
+		f.runScript(server, step.beforeLoss)
+		f.replaceDisk(server, step.beforeStart)
+		f.requireRefusal(server, certify, "key is revoked")
+	}
 }
 
 func testRestartAfterPanic(f *testFleet) {

@@ -7,7 +7,6 @@ import (
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/server/relaytable"
-	"example.com/lodestone/internal/serverdir"
 	"example.com/lodestone/internal/transport"
 )
 
@@ -74,9 +73,9 @@ func (h *relayLinkHandler) HandleMessages(messages [][]byte) error {
 // checkRevocation looks for a revocation of the relay's key once per certificateCheckInterval.
 func (h *relayLinkHandler) checkRevocation() error {
 	now := readBootClock()
-	if h.process.Directory == "" || now < h.revocationCheckAt {
+	if now < h.revocationCheckAt {
 		return nil
 	}
 	h.revocationCheckAt = now + certificateCheckInterval
-	return serverdir.CheckRevocation(h.process.Directory, h.certificate.Key)
+	return h.process.GetRecords().CheckRevocation(h.certificate.Key)
 }

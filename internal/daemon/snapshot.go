@@ -30,9 +30,9 @@ type SnapshotRequest struct {
 	KeepCount int `json:"keep_count"`
 }
 
-// GetSignatureRecords returns the server's records of the proposals that it has signed.
-func (o *Options) GetSignatureRecords() serverdir.SignatureRecords {
-	return serverdir.SignatureRecords{Directory: cmp.Or(o.Directory, o.DataDirectory), DataDirectory: o.DataDirectory}
+// GetRecords returns the server's records of signed proposals and revoked relays.
+func (o *Options) GetRecords() serverdir.Records {
+	return serverdir.Records{Directory: cmp.Or(o.Directory, o.DataDirectory), DataDirectory: o.DataDirectory}
 }
 
 // writeSnapshot returns the path of the new snapshot.
@@ -53,9 +53,9 @@ func (p *process) writeSnapshot(request SnapshotRequest) (path string, err error
 	}).Stop()
 	write := func(directory string) error {
 		// The records may belong to root, which must not end all snapshots of the coins.
-		files, err := p.GetSignatureRecords().ReadAll()
+		files, err := p.GetRecords().ReadAll()
 		if err != nil {
-			p.Logger.Warn("the snapshot lacks a record of a signature; back that file up by other means", "error", err)
+			p.Logger.Warn("the snapshot lacks a record of a signature or a revocation; back that file up by other means", "error", err)
 		}
 		p.tracker.AddToSnapshot(files)
 		return running.store.SnapshotWithFiles(directory, files)

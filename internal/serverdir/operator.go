@@ -7,7 +7,7 @@ import (
 	"example.com/lodestone/fleet"
 )
 
-// Names inside an operator's directory, which is on no server. It also holds that key's SignatureRecords.
+// Names inside an operator's directory, which is on no server. It also holds that key's Records.
 const (
 	OperatorKeyFileName    = "operator-key.toml"
 	OperatorPublicFileName = "operator-public.toml"

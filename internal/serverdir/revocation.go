@@ -13,9 +13,17 @@ import (
 	"example.com/lodestone/internal/vfs"
 )
 
+const revocationFormat = "revoked-relay-%x.toml"
+
+func isRevocationName(name string) bool {
+	var key []byte
+	_, err := fmt.Sscanf(name, revocationFormat, &key)
+	return err == nil && name == fmt.Sprintf(revocationFormat, key)
+}
+
 // GetRevocationPath returns the file whose existence makes the server of directory refuse the relay with key.
 func GetRevocationPath(directory string, key ed25519.PublicKey) string {
-	return filepath.Join(directory, fmt.Sprintf("revoked-relay-%x.toml", []byte(key)))
+	return filepath.Join(directory, fmt.Sprintf(revocationFormat, []byte(key)))
 }
 
 // RevokeRelay durably makes the server of directory refuse relay. It is idempotent.
@@ -27,16 +35,16 @@ func RevokeRelay(directory string, relay fleet.Relay) error {
 	return errors.Join(fileowner.Find(directory).Assign(path), vfs.OS.SyncDirectory(directory))
 }
 
-// CheckRevocation returns an error wrapping fleet.ErrInvalid if the server of directory has revoked the relay with key,
+// CheckRevocation returns an error wrapping fleet.ErrInvalid if r has a revocation of the relay with key,
 // and another error if that is unknown.
-func CheckRevocation(directory string, key ed25519.PublicKey) error {
-	path := GetRevocationPath(directory, key)
-	switch _, err := os.Lstat(path); {
-	case err == nil:
-		return fmt.Errorf("%w: the relay's key is revoked by %s; generate a new key", fleet.ErrInvalid, path)
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	default:
-		return err
+func (r Records) CheckRevocation(key ed25519.PublicKey) error {
+	for _, directory := range []string{r.Directory, r.DataDirectory} {
+		path := GetRevocationPath(directory, key)
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%w: the relay's key is revoked by %s; generate a new key", fleet.ErrInvalid, path)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
+	return nil
 }

@@ -21,12 +21,12 @@ func TestServerSignsOneProposalForEachSequence(t *testing.T) {
 	if err := errors.Join(firstErr, secondErr); err != nil {
 		t.Fatal(err)
 	}
-	records := SignatureRecords{Directory: t.TempDir(), DataDirectory: t.TempDir()}
+	records := Records{Directory: t.TempDir(), DataDirectory: t.TempDir()}
 	for index, step := range []struct {
 		proposal *fleet.Succession
 		expected error
 	}{{first, nil}, {second, fleet.ErrFork}, {first, nil}} {
-		if err := records.Add(step.proposal); !errors.Is(err, step.expected) {
+		if err := records.AddSignature(step.proposal); !errors.Is(err, step.expected) {
 			t.Errorf("step %d: error %v, expected %v", index, err, step.expected)
 		}
 	}

@@ -101,7 +101,7 @@ fingerprint, or conflicts with one that this key has signed.`,
 			if err != nil {
 				return servercmd.ClassifyError(err)
 			}
-			records := serverdir.SignatureRecords{Directory: directory, DataDirectory: directory}
+			records := serverdir.Records{Directory: directory, DataDirectory: directory}
 			sign := func(proposal *fleet.Succession) (*fleet.Succession, error) {
 				signed, err := current.SignAsOperator(proposal, key)
 				if err != nil {

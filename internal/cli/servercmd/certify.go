@@ -9,7 +9,6 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/cli"
-	"example.com/lodestone/internal/serverdir"
 )
 
 func newCertifyCommand() *cobra.Command {
@@ -42,7 +41,7 @@ file or identity.`,
 			}
 			relay, err := fleet.LoadRelay(arguments[0])
 			if err == nil {
-				err = serverdir.CheckRevocation(paths.directory, relay.Key)
+				err = options.GetRecords().CheckRevocation(relay.Key)
 			}
 			if err != nil {
 				return ClassifyError(err)

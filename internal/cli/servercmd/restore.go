@@ -83,7 +83,7 @@ another server, invalid or outdated fleet file, or invalid identity;
 			if err := fleetwatch.StoreRestored(options.Fleet, dataDirectory, daemon.ReadCreationID(dataDirectory)); err != nil {
 				return err
 			}
-			if err := options.GetSignatureRecords().RestoreFrom(snapshot); err != nil {
+			if err := options.GetRecords().RestoreFrom(snapshot); err != nil {
 				return err
 			}
 			return cli.PrintResult(command, map[string]string{"snapshot": snapshot, "data_directory": dataDirectory}, func(text *bytes.Buffer) {

@@ -20,7 +20,7 @@ func newRevokeCommand() *cobra.Command {
 relay, whatever its certificate. A running server closes the link within about
 a second. The relay's own server then refers no wallet to it. Other servers
 accept it until they revoke it too, or its certificate expires.
-To undo this, delete the file that the command names.
+Snapshots include the file that the command names, and a restore brings it back.
 
 Exit codes: 0 revoked, now or earlier; 1 a file cannot be read or written;
 2 usage; 7 invalid relay file, fleet file or identity.`,

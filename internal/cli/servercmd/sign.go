@@ -28,7 +28,7 @@ func (f *SignatureFlags) AddFlags(command *cobra.Command) {
 // SignProposal passes the proposal at path to sign if it has the fingerprint of f.
 // It adds the result to records, and only then writes the output file.
 func (f *SignatureFlags) SignProposal(
-	command *cobra.Command, path string, records serverdir.SignatureRecords,
+	command *cobra.Command, path string, records serverdir.Records,
 	sign func(*fleet.Succession) (*fleet.Succession, error),
 ) error {
 	proposal, err := fleet.LoadSuccession(path)
@@ -41,7 +41,7 @@ func (f *SignatureFlags) SignProposal(
 	}
 	signed, err := sign(proposal)
 	if err == nil {
-		err = records.Add(signed)
+		err = records.AddSignature(signed)
 	}
 	if err != nil {
 		return ClassifyError(err)
@@ -79,7 +79,7 @@ key, or conflicts with one that this server has signed.`,
 				signed, err := options.Fleet.Sign(proposal, options.Identity)
 				return signed, cmp.Or(err, checkRegisteredKey(proposal, int(self), operatorPublicPath))
 			}
-			return flags.SignProposal(command, arguments[0], options.GetSignatureRecords(), sign)
+			return flags.SignProposal(command, arguments[0], options.GetRecords(), sign)
 		},
 	}
 	paths.addDataFlags(command)
