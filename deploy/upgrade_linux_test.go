@@ -81,7 +81,7 @@ func TestInterruptedInstallKeepsTheInstalledBinary(t *testing.T) {
 
 func TestRevertedUpgradeKeepsEveryPayment(t *testing.T) {
 	t.Parallel()
-	for _, version := range []string{"v0.1.0", "v0.2.0"} {
+	for _, version := range []string{"v0.1.0", "v0.2.0", "v0.5.0"} {
 		t.Run(version, func(t *testing.T) {
 			runInParallel(t)
 			old := buildRelease(t, version)
@@ -122,4 +122,38 @@ func TestRevertBeforeTheFirstStartKeepsEveryPayment(t *testing.T) {
 		`+f.getCommands(waitSection))
 	f.upgradeAllServers(func() { f.savePayment("second") })
 	f.requirePayments("first", "second")
+}
+
+// requireNoQuorum requires that command exits with 3 on server 0, and prints expected.
+func (f *testFleet) requireNoQuorum(command, expected string) {
+	f.t.Helper()
+	requireSubstring(f.t, f.runScript(0, "status=0; "+command+" 2>&1 || status=$?; test $status = 3"), expected)
+}
+
+// requireLogLine starts command on server 0 with its output in command.log, and ends it once file contains expected.
+func (f *testFleet) requireLogLine(command, file, expected string) {
+	f.t.Helper()
+	f.runScript(0, fmt.Sprintf(`%s >command.log 2>&1 & trap "kill $!; wait" EXIT
+		until grep -F '%s' %s; do sleep 0.1; done`, command, expected, file))
+}
+
+// The fixes and the relayed batches of v0.5.0 have other encodings.
+func TestProgramsOfTheLatestReleaseNameTheWireVersion(t *testing.T) {
+	runInParallel(t)
+	old, current := buildRelease(t, "v0.5.0"), getCurrentRelease()
+	f := setUpFleet(t, old)
+	f.runScript(0, current.binaryPath+` wallet init --dir new --fleet fleet.toml
+		lodestone wallet init --dir old --fleet fleet.toml
+		for name in new old; do lodestone wallet send 2 --dir payer --out $name.payment --yes; done
+		lodestone relay init --dir relay --ip 127.0.2.1 --port 7400; cp fleet.toml relay/
+		lodestone server certify --dir /var/lib/lodestone --output relay/relay-certificate.toml relay/relay.toml`)
+	const receive, runRelay = " wallet receive %[1]s.payment --dir %[1]s --timeout 10s", " relay run --dir relay"
+	f.requireNoQuorum(current.binaryPath+fmt.Sprintf(receive, "new"), "use wire version 4 and this wallet uses version 5")
+	f.requireLogLine(current.binaryPath+runRelay, "command.log", "a server uses another wire version")
+
+	f.upgradeAllServers(func() {})
+	f.requireNoQuorum(old.binaryPath+fmt.Sprintf(receive, "old"), "use wire version 5 and this wallet uses version 4")
+	f.requireLogLine(old.binaryPath+runRelay, "unit-0.log", "a relay uses another wire version")
+	f.runScript(0, "for name in new old; do lodestone wallet resume --dir $name; done")
+	f.requirePayments("new", "old")
 }

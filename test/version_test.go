@@ -59,9 +59,9 @@ func TestWalletNamesAnotherWireVersion(t *testing.T) {
 		reply       []byte
 		expected    string
 	}{
-		{25, []byte{0, 2, 3}, "25 of 25 servers use wire version 3 and this wallet uses version 4, so those servers"},
-		{13, []byte{0, 2, 5}, "13 of 25 servers use wire version 5 and this wallet uses version 4, so this wallet's"},
-		{1, []byte{0, 2, 5}, "fewer than 13 servers were reachable"},
+		{25, []byte{0, 2, 4}, "25 of 25 servers use wire version 4 and this wallet uses version 5, so those servers"},
+		{13, []byte{0, 2, 6}, "13 of 25 servers use wire version 6 and this wallet uses version 5, so this wallet's"},
+		{1, []byte{0, 2, 6}, "fewer than 13 servers were reachable"},
 	} {
 		keepServers(test.serverCount)
 		release.Store(&otherRelease{test.reply})

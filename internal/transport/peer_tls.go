@@ -66,6 +66,7 @@ func (p *Peers) buildTLSConfig() (*tls.Config, error) {
 		if !ok || len(hello.SupportedProtos) == 0 || slices.Contains(hello.SupportedProtos, tlsConfig.NextProtos[0]) {
 			return tlsConfig, nil
 		}
+		p.logRelayVersion(hello.SupportedProtos[0])
 		accepting := tlsConfig.Clone()
 		accepting.NextProtos, connection.refusedProtocol = nil, hello.SupportedProtos[0]
 		return accepting, nil

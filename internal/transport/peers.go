@@ -76,6 +76,8 @@ type Peers struct {
 	lingering   [wire.PeerClassCount]atomic.Uint32
 	isLingering atomic.Bool
 	lingerTimer *time.Timer
+	// loggedRelayVersions has a bit for each wire version that logRelayVersion has logged.
+	loggedRelayVersions atomic.Uint32
 }
 
 // ListenPeers binds address. Messages sent before Start wait for the first dial.

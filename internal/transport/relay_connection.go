@@ -89,6 +89,18 @@ func (p *Peers) getRelayProtocol() string {
 	return fmt.Sprintf(relayProtocolFormat, wire.Version, p.config.Fleet)
 }
 
+// logRelayVersion logs protocol if it is that of a relay with another wire version.
+// Anyone can send it, so each version is logged once.
+func (p *Peers) logRelayVersion(protocol string) {
+	var version uint8
+	_, err := fmt.Sscanf(protocol, relayProtocolFormat, &version, new([]byte))
+	if err == nil && version != wire.Version && version <= maxWireVersion &&
+		p.loggedRelayVersions.Or(1<<version)&(1<<version) == 0 {
+		p.config.Logger.Warn("a relay uses another wire version, and is not served",
+			"relay_wire_version", version, "wire_version", wire.Version)
+	}
+}
+
 // acceptRelay reads the certificate that follows the handshake of secure, and serves the relay if that is valid.
 // The caller closes raw after an error, or when the handshake times out.
 func (p *Peers) acceptRelay(raw *bufferedConnection, secure *tls.Conn) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -13,6 +14,8 @@ import (
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
 )
+
+var errProtocolRefused = errors.New("a server uses another wire version or fleet; run the servers' release with their fleet file")
 
 // ServerLinkConfig describes the links of one separate relay. Its functions run concurrently.
 type ServerLinkConfig struct {
@@ -85,6 +88,7 @@ func (l *ServerLinks) maintainLink(
 ) {
 	var dialer redialer
 	var host *hostAddress
+	hasLoggedRefusal := false
 	for delay := (backoff{}); ; {
 		attemptedAt := readClock()
 		if address, _ := l.config.GetServer(server); host == nil || host.text != address {
@@ -102,7 +106,10 @@ func (l *ServerLinks) maintainLink(
 		case l.ctx.Err() != nil:
 		case hasReceived && readClock()-attemptedAt > minSettleTime:
 			l.config.Logger.Info("server disconnected", "peer", server, "error", err)
-			delay, attemptedAt = backoff{}, readClock()
+			delay, attemptedAt, hasLoggedRefusal = backoff{}, readClock(), false
+		case errors.Is(err, errProtocolRefused) && !hasLoggedRefusal:
+			l.config.Logger.Error(err.Error(), "peer", server, "wire_version", wire.Version)
+			hasLoggedRefusal = true
 		default:
 			l.config.Logger.Debug("no link to a server", "peer", server, "error", err)
 		}
@@ -132,7 +139,7 @@ func (l *ServerLinks) serveConnection(server coin.ServerIndex, dialed dialResult
 	}
 	state := secure.ConnectionState()
 	if state.NegotiatedProtocol != config.NextProtos[0] {
-		return fmt.Errorf("the server does not accept protocol %s", config.NextProtos[0])
+		return errProtocolRefused
 	}
 	connection := newRelayConnection(raw, secure, &l.counters)
 	connection.Send(l.config.GetCertificate(), true)

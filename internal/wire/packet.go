@@ -19,7 +19,7 @@ import (
 // Protocol constants.
 const (
 	// Version is the first byte of every packet.
-	Version = 4
+	Version = 5
 	// MaxDatagramSize is the largest packet sent over UDP, in bytes.
 	MaxDatagramSize = 1232
 	// MaxPacketSize is the largest packet sent over TCP, in bytes.

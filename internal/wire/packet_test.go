@@ -18,7 +18,7 @@ func buildPacket(envelopes []Envelope) []byte {
 }
 
 func TestPacketMatchesGoldenVector(t *testing.T) {
-	const expected = "04" + "01020304" + "18" + "02aabb" + "05000000" + "00" + "01cc"
+	const expected = "05" + "01020304" + "18" + "02aabb" + "05000000" + "00" + "01cc"
 	if actual := hex.EncodeToString(buildPacket(exampleEnvelopes)); actual != expected {
 		t.Errorf("packet = %s, expected %s", actual, expected)
 	}
