@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,13 +116,16 @@ func (w *Wallet) markClosed(ctx context.Context, options CloseAccountOptions) (e
 	return err
 }
 
-// checkAccount returns the error with which a closed or closing account refuses a new request of kind, or nil.
+// checkAccount returns the error with which a closed or closing account refuses the new request, or nil.
 // It still answers the repeat of a transfer, whose caller must learn whether the coins were taken.
-func (w *Wallet) checkAccount(kind operation.Kind) error {
-	switch isIncoming := kind == operation.KindReceive || kind == operation.KindMint; {
-	case w.isClosedAccount() || w.isPayout && isIncoming:
+func (w *Wallet) checkAccount(request *operation.Request) error {
+	// The change, refund or cancel of a transfer returns the account's own money.
+	isReturn := request.Peer != nil && request.Kind != operation.KindSend && request.Price == 0
+	isPayoutKind := request.Peer == nil && request.Kind != operation.KindReceive && request.Kind != operation.KindMint
+	switch {
+	case w.isClosedAccount() || w.isPayout && !isReturn && !isPayoutKind:
 		return ErrAccountClosed
-	case w.closingCount.Load() > 0:
+	case w.closingCount.Load() > 0 && !isReturn:
 		return fmt.Errorf("%w: an account that is being closed admits none; nothing was changed", ErrBusy)
 	default:
 		return nil
@@ -131,12 +135,14 @@ func (w *Wallet) checkAccount(kind operation.Kind) error {
 // WalletForRepeat is [Host.Wallet] that also returns a closed account if it has an operation with the idempotency key.
 // That wallet gives the results of its stored transfers, and refuses every change.
 func (h *Host) WalletForRepeat(id, key string) (*Wallet, error) {
-	if w, err := h.findAccount(id); err == nil && w.store.IsAccountClosed() {
-		if _, err := w.OperationByKey(key); !errors.Is(err, ErrNotFound) {
-			return w, err
-		}
+	w, err := h.findAccount(id)
+	if err != nil || !w.store.IsAccountClosed() {
+		return w, err
 	}
-	return h.Wallet(id)
+	if hasKey, err := w.hasSyncedKey(key); err != nil || !hasKey {
+		return nil, cmp.Or(err, fmt.Errorf("wallet %q: %w", id, ErrAccountClosed))
+	}
+	return w, nil
 }
 
 // IsKeyUnusedByIdleWallet reports whether the wallet id is not in memory, has no operation with the idempotency key,

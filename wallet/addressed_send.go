@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/claim"
 	"example.com/lodestone/internal/client/operation"
 )
@@ -28,6 +29,10 @@ func (w *Wallet) finishTransfer(ctx context.Context, id uint64) (TransferResult,
 		if err == nil && returned.Saved+returned.AlreadyReceived < repayment.Amount {
 			err = explainLoss(returned, "the payee has paid back")
 		}
+		if errors.Is(err, ErrTransferReturned) { // v0.5.0 could store such a cancel.
+			err = fmt.Errorf("%w: the payee has saved the payment, and has cancelled its change or refund, send %d; "+
+				"compare the two accounts' histories", ErrOutcomeUnknown, repayment.ID)
+		}
 		if err != nil {
 			return received, err
 		}
@@ -36,22 +41,20 @@ func (w *Wallet) finishTransfer(ctx context.Context, id uint64) (TransferResult,
 	if err := cmp.Or(w.store.Sync(), payee.store.Sync()); err != nil {
 		return received, err
 	}
-	hasLostAll := received.Taken+received.Invalid == received.SumAmount()
-	switch {
-	case received.Err() == nil || received.Pending > 0:
+	if received.Err() == nil || received.Pending > 0 {
 		return received, received.Err()
-	case received.Refund != nil, hasLostAll && !w.mayHaveForgotten(id, payee):
+	}
+	send, err := w.operations.FindSend(id)
+	if err != nil {
+		return received, err
+	}
+	// The state that the payee has lost in a gap may have received the send.
+	mayHaveForgotten := send.Peer.RestoreID != payee.Gap().RestoreID
+	if received.Refund != nil || received.Taken+received.Invalid == received.SumAmount() && !mayHaveForgotten {
 		return received, fmt.Errorf("%w, except for coins that a copy of the payer has spent: %s", ErrTransferReturned,
 			received.findCoinError().Error())
-	default:
-		return received, explainLoss(received, "the payer has sent")
 	}
-}
-
-// mayHaveForgotten reports whether payee has had a gap since the send id, which its lost state may have received.
-func (w *Wallet) mayHaveForgotten(id uint64, payee *Wallet) bool {
-	send, err := w.operations.FindSend(id)
-	return err != nil || send.Peer.RestoreID != payee.Gap().RestoreID
+	return received, explainLoss(received, "the payer has sent")
 }
 
 // explainLoss returns the error for a receive of a transfer that lacks coins.
@@ -77,9 +80,13 @@ func (w *Wallet) deliverSend(ctx context.Context, id uint64) (peer *Wallet, rece
 	if err != nil {
 		return nil, received, err
 	}
+	isCancelled, err := w.hasKey(key)
+	if err != nil {
+		return nil, received, err
+	}
 	//safeguard:false transfer-cancel-is-final
-	if _, err := w.OperationByKey(key); !errors.Is(err, ErrNotFound) {
-		return nil, received, cmp.Or(err, w.takeBackSend(ctx, send, "the payee refused it"))
+	if isCancelled {
+		return nil, received, w.takeBackSend(ctx, send, "the payee refused it")
 	}
 	peer, err = w.host.findPeer(send.Peer.Account)
 	if err != nil {
@@ -89,7 +96,10 @@ func (w *Wallet) deliverSend(ctx context.Context, id uint64) (peer *Wallet, rece
 	//safeguard:replace transfer-names-restore-id-of-its-send send.Peer.RestoreID => peer.Gap().RestoreID
 	request.RestoreID = send.Peer.RestoreID
 	received, err = peer.runReceive(ctx, request, &operation.Peer{Account: w.ID()})
-	if send.Repayment == nil && isRefusal(err) && peer.lacksKey(key) {
+	if send.Repayment == nil && isRefusal(err) {
+		if isStored, readErr := peer.hasSyncedKey(key); isStored || readErr != nil {
+			return peer, received, cmp.Or(readErr, err)
+		}
 		return nil, received, w.takeBackSend(ctx, send, err.Error())
 	}
 	if err == nil && received.Saved == received.SumAmount() {
@@ -114,13 +124,24 @@ func isRefusal(err error) bool {
 	})
 }
 
-// lacksKey reports whether w certainly has no operation with key.
-func (w *Wallet) lacksKey(key string) bool {
-	if w.store.Sync() != nil {
-		return false
+// hasKey reports whether a synced operation of w has the idempotency key.
+func (w *Wallet) hasKey(key string) (bool, error) {
+	operations, err := w.store.ListOperationsByKey(key)
+	return len(operations) > 0, err
+}
+
+// hasSyncedKey is hasKey after a sync of every change that w has begun.
+func (w *Wallet) hasSyncedKey(key string) (bool, error) {
+	if err := w.syncChanges(); err != nil {
+		return false, err
 	}
-	_, err := w.OperationByKey(key)
-	return errors.Is(err, ErrNotFound)
+	return w.hasKey(key)
+}
+
+// syncChanges returns once every change that w has begun is durable. A client queues its changes under its lock.
+func (w *Wallet) syncChanges() error {
+	w.client.RunLocked(func(client.Locked) {})
+	return w.store.Sync()
 }
 
 // takeBackSend cancels the addressed send, which its peer has refused for reason. It never returns nil.

@@ -54,9 +54,7 @@ func (c *call) runRequest(ctx context.Context, request operation.Request, deferr
 	}
 	prepare := c.approve
 	c.approve = func(ctx context.Context, started *operation.Call) error {
-		// The change or refund of a transfer is the payer's own money, so its closed account takes that too.
-		isRepayment := c.wallet.isPayout && request.Peer != nil && request.Price == 0
-		if err := c.wallet.checkAccount(request.Kind); err != nil && !isRepayment {
+		if err := c.wallet.checkAccount(&request); err != nil {
 			return err
 		}
 		if deferral != nil && deferral.RepeatsOnly {
@@ -168,7 +166,7 @@ func (c *call) runApproval(ctx context.Context, started *operation.Call) {
 
 func (c *call) runReplacement(ctx context.Context, started *operation.Call) {
 	c.endDiagnosis(false)
-	c.replacementErr = c.wallet.checkAccount(operation.KindMint)
+	c.replacementErr = c.wallet.checkAccount(&operation.Request{Kind: operation.KindMint})
 	if c.replacementErr == nil {
 		c.replacementErr = c.replaceIDs(withLockWait(ctx, c.keyWait), started)
 	}

@@ -3,9 +3,11 @@ package wallet
 import (
 	"context"
 	"path/filepath"
+	"reflect"
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client/operation"
+	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -34,3 +36,27 @@ func (w *Wallet) StartAddressedSend(peer string) {
 	started.Step(0)
 	started.Step(0)
 }
+
+// hookedRows calls its hook before each read, and fails the read with the hook's error.
+type hookedRows struct {
+	rowstore.Store
+	hook func() error
+}
+
+func (r hookedRows) View(read func(rowstore.Rows) error) error {
+	if err := r.hook(); err != nil {
+		return err
+	}
+	return r.Store.View(read)
+}
+
+// SetReadHook makes h, which must be idle, call hook before each read of its database. The database caches its
+// pages, so a failing file system would miss most reads.
+func (h *Host) SetReadHook(hook func() error) {
+	field := reflect.ValueOf(h.database).Elem().FieldByName("file").Elem().FieldByName("backend")
+	backend, _ := reflect.TypeAssert[*rowstore.Store](reflect.NewAt(field.Type(), field.Addr().UnsafePointer()))
+	*backend = hookedRows{*backend, hook}
+}
+
+// IsClosureQueued reports whether a closure has marked w, perhaps without a sync.
+func (w *Wallet) IsClosureQueued() bool { return w.store.IsAccountClosed() }

@@ -97,15 +97,26 @@ func (h *Host) storeTransfer(ctx context.Context, request *TransferRequest) (*Wa
 	if err := request.check(); err != nil {
 		return nil, operation.Result{}, err
 	}
-	payer, err := h.WalletForRepeat(request.From, request.IdempotencyKey)
-	if err == nil && payer.isClosedAccount() {
-		payer, err = h.ClosedAccount(request.From)
+	for {
+		payer, err := h.WalletForRepeat(request.From, request.IdempotencyKey)
+		if err == nil && payer.isClosedAccount() {
+			payer, err = h.ClosedAccount(request.From)
+		}
+		if err != nil {
+			return nil, operation.Result{}, err
+		}
+		result, err := payer.runAddressedSend(ctx, request)
+		// The closure of the payer since its lookup also refuses the repeat of a stored send.
+		if !errors.Is(err, ErrAccountClosed) || !payer.isClosedAccount() {
+			return payer, result, err
+		}
 	}
-	if err != nil {
-		return nil, operation.Result{}, err
-	}
+}
+
+// runAddressedSend is storeTransfer in the payer w.
+func (w *Wallet) runAddressedSend(ctx context.Context, request *TransferRequest) (operation.Result, error) {
 	peer := &operation.Peer{Account: request.To, Amount: request.Amount}
-	payee, payeeErr := h.Wallet(request.To)
+	payee, payeeErr := w.host.Wallet(request.To)
 	if payeeErr == nil {
 		peer.RestoreID = payee.Gap().RestoreID
 	}
@@ -114,14 +125,15 @@ func (h *Host) storeTransfer(ctx context.Context, request *TransferRequest) (*Wa
 		IdempotencyKey: request.IdempotencyKey, RestoreID: request.RestoreID,
 	}
 	// A repeat does not depend on the payee's present state.
-	result, err := payer.runSend(ctx, send, peer, func() error {
+	result, err := w.runSend(ctx, send, peer, func() error {
 		if payeeErr != nil {
 			return fmt.Errorf("payee: %w", payeeErr)
 		}
-		return cmp.Or(payee.checkAccount(operation.KindReceive), payer.checkChange(payee, request.Amount))
+		receive := operation.Request{Kind: operation.KindReceive}
+		return cmp.Or(payee.checkAccount(&receive), w.checkChange(payee, request.Amount))
 	})
-	payer.sends.addOffers(result.Offers)
-	return payer, result, err
+	w.sends.addOffers(result.Offers)
+	return result, err
 }
 
 // checkChange returns [ErrNoChange] if w lacks the exact coins for amount, and payee those for the change.

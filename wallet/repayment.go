@@ -119,13 +119,20 @@ func (w *Wallet) requestSettlement() {
 	}()
 }
 
+// settleWhileRunning repeats the settlement after a failed read. It leaves a closed account to [Host.ClosedAccount].
 func (w *Wallet) settleWhileRunning() {
-	var err error
-	for isUnsettled := true; isUnsettled && w.host.isRunningNow(); {
-		isUnsettled, err = w.settleReceives(context.Background())
-	}
-	if err != nil && w.Err() == nil && !errors.Is(err, ErrClosed) {
-		slog.Warn("change and refunds wait for a repeat of their receives, or a resume", "wallet", w.ID(), "error", err)
+	for w.host.isRunningNow() && w.Err() == nil {
+		isUnsettled, err := w.settleReceives(context.Background())
+		if err == nil && !isUnsettled || errors.Is(err, ErrClosed) || w.Err() != nil {
+			return
+		}
+		if err != nil {
+			slog.Warn("change and refunds are not stored yet", "wallet", w.ID(), "error", err)
+			if errors.Is(err, ErrCorrupt) {
+				return
+			}
+			time.Sleep(restoreRetryInterval)
+		}
 	}
 }
 

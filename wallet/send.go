@@ -75,7 +75,7 @@ func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, err
 		return SendResult{}, fmt.Errorf("send: %w", err)
 	}
 	sent := SendResult{ID: OperationID(result.ID), IsRepeat: result.IsRepeat, Unit: w.Fleet().GetUnit()}
-	if result.IsRepeat {
+	if result.Offers == nil {
 		sent.Payment, sent.State = w.derivePayment(result.Coins), findPaymentState(result)
 	} else {
 		w.sends.addOffers(result.Offers)

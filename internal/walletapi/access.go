@@ -82,6 +82,8 @@ func (c *call) checkToken(token string, required access) error {
 		if errors.Is(err, wallet.ErrAccountClosed) {
 			if _, hostErr := c.host.Wallet(id); errors.Is(hostErr, wallet.ErrAccountClosed) {
 				err = nil
+			} else if hostErr != nil && !errors.Is(hostErr, wallet.ErrNotExist) {
+				err = hostErr // The history that did not load may have the request.
 			}
 		}
 		if err != nil {

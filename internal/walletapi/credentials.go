@@ -2,10 +2,14 @@ package walletapi
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"example.com/lodestone/internal/textinput"
 )
@@ -22,7 +26,7 @@ type CredentialFiles struct {
 	Certificate, Key string
 }
 
-// Credentials holds the last valid content of each of some CredentialFiles. It is safe for concurrent use.
+// Credentials holds the content of some CredentialFiles. It is safe for concurrent use.
 type Credentials struct {
 	files                            CredentialFiles
 	token, metricsToken, backupToken atomic.Pointer[string]
@@ -37,7 +41,7 @@ func LoadCredentials(files CredentialFiles) (*Credentials, error) {
 	return credentials, credentials.reloadFiles()
 }
 
-// reloadFiles keeps the previous value of each file that fails, and returns their errors.
+// reloadFiles returns the errors of the files that fail. It keeps the previous certificate; see reloadToken for a token.
 func (c *Credentials) reloadFiles() error {
 	err := errors.Join(reloadToken(&c.token, c.files.Token), reloadToken(&c.metricsToken, c.files.MetricsToken), reloadToken(&c.backupToken, c.files.BackupToken))
 	for index, path := range [...]string{c.files.ReadToken, c.files.ReceiveToken, c.files.SendToken} {
@@ -65,6 +69,12 @@ func (c *Credentials) getTokens() [3 + len(scopeNames)]string {
 	return tokens
 }
 
+// hasToken reports whether any of the files holds token.
+func (c *Credentials) hasToken(token string) bool {
+	tokens := c.getTokens()
+	return token != "" && slices.ContainsFunc(tokens[:], func(expected string) bool { return isSameSecret(token, expected) })
+}
+
 // findScopes returns the scopes whose files hold token. One file may serve several.
 func (c *Credentials) findScopes(token string) (scopes scopeSet) {
 	for index := range c.scopedTokens {
@@ -75,12 +85,26 @@ func (c *Credentials) findScopes(token string) (scopes scopeSet) {
 	return scopes
 }
 
+// reloadToken sets current to the token in path. If that file is refused, and no longer holds current, it revokes
+// current by a random token that nobody knows.
 func reloadToken(current *atomic.Pointer[string], path string) error {
 	token, err := LoadOrCreateToken(path)
 	if err == nil {
 		current.Store(&token)
+	} else if previous := current.Load(); previous != nil && !mayHoldToken(path, *previous) {
+		current.Store(new(rand.Text()))
+		return fmt.Errorf("%w; the previous token of this file is revoked", err)
 	}
 	return err
+}
+
+// mayHoldToken reports whether the file at path holds token, or a transient fault of the machine prevents its read.
+func mayHoldToken(path, token string) bool {
+	content, err := textinput.ReadFile(path, maxTokenFileSize)
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return slices.Contains([]syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EIO}, errno)
+	}
+	return err == nil && isSameSecret(strings.TrimSpace(string(content)), token)
 }
 
 // LoadCertificate reads f.Certificate and f.Key.

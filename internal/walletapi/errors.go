@@ -114,6 +114,37 @@ func (s *service) explainCancellation(err error) error {
 	}
 }
 
+// redactedMessages replaces, by code, the messages that can quote an error of the host's database or disk.
+var redactedMessages = map[string]string{
+	"internal":            "the host could not complete the request",
+	"storage_failed":      "the host's storage has failed",
+	"data_damaged":        "stored data is damaged, and the administrator must recover it; no coin is lost",
+	"unavailable":         "the host's storage is unavailable",
+	"transfer_unfinished": "the transfer is unfinished, and the host finishes it",
+}
+
+// redactError returns err without the addresses, users and paths of a host's storage, unless c is the
+// operator's. The result has the same code.
+func (c *call) redactError(err error) (reported error, isRedacted bool) {
+	message, mayNameStorage := redactedMessages[classifyError(err).code]
+	isControlSocket := c.tenantKey.access == accessPublic
+	if !mayNameStorage || c.host == nil || isControlSocket || errors.Is(err, errStandby) ||
+		c.options.Credentials.hasToken(c.getToken()) {
+		return err, false
+	}
+	message += "; the daemon's log has the cause; repeat the request with the same idempotency key"
+	return redactedError{message, err}, true
+}
+
+type redactedError struct {
+	message string
+	cause   error
+}
+
+func (e redactedError) Error() string { return e.message }
+
+func (e redactedError) Unwrap() error { return e.cause }
+
 func writeError(response http.ResponseWriter, err error) errorKind {
 	kind := classifyError(err)
 	body := errorResponse{Message: addRestoredCoinsAdvice(err).Error(), Code: kind.code}

@@ -105,10 +105,13 @@ func (c *call) serve(routes []route) {
 			defer c.discardBody()
 		}
 		// Without the lease, the state from which err derives may be outdated.
-		kind := writeError(c.response, cmp.Or(c.checkLease(), c.explainCancellation(err)))
+		reported, isRedacted := c.redactError(cmp.Or(c.checkLease(), c.explainCancellation(err)))
+		kind := writeError(c.response, reported)
 		code, attributes = kind.code, []any{"route", c.request.Pattern, "status", kind.status, "code", kind.code}
 		if kind.status == http.StatusInternalServerError {
 			level, attributes = slog.LevelError, append(attributes, "error", err)
+		} else if isRedacted {
+			attributes = append(attributes, "error", err)
 		}
 	}
 	if c.request.Pattern == readinessPath || code == "ok" && isServedByStandby(c.request.Pattern) {

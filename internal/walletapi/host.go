@@ -3,6 +3,7 @@ package walletapi
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -155,13 +156,14 @@ func (c *call) createWallet() (walletToken, error) {
 
 // replaceToken also replaces the token of a wallet that is damaged or missing, because its recovery keeps the token.
 func (c *call) replaceToken() (walletToken, error) {
+	// A RawMessage tells an absent field from null, which many encoders write for an empty list.
 	var body struct {
-		Scopes []string `json:"scopes"`
+		Scopes json.RawMessage `json:"scopes"`
 	}
 	if err := c.readJSON(maxBodySize, &body); err != nil {
 		return walletToken{}, err
 	}
-	scopes, err := parseScopes(body.Scopes)
+	scopes, err := decodeScopes(body.Scopes)
 	if err != nil {
 		return walletToken{}, err
 	}

@@ -64,9 +64,12 @@ func (c *call) isKeyUnused() bool {
 // mayBeStored reports whether an operation holds c's idempotency key, or the history cannot tell.
 // A receive without a saved or pending coin holds none.
 func (c *call) mayBeStored() bool {
-	w := c.findKeyWallet()
-	if w == nil || c.getKey() == "" {
+	if c.getKey() == "" {
 		return false
+	}
+	w, err := c.findKeyWallet()
+	if w == nil {
+		return err != nil
 	}
 	operation, err := w.OperationByKey(c.getKey())
 	if err != nil {
@@ -77,16 +80,24 @@ func (c *call) mayBeStored() bool {
 
 // mayBeForgotten reports whether an open gap may hide an operation with c's idempotency key.
 func (c *call) mayBeForgotten() bool {
-	w := c.findKeyWallet()
-	return w != nil && w.Gap().IsOpen
+	w, err := c.findKeyWallet()
+	if w == nil {
+		return err != nil || c.host != nil && c.host.Gap().IsOpen
+	}
+	return w.Gap().IsOpen
 }
 
-// findKeyWallet returns the wallet of c's idempotency key, or nil.
-// A request can be refused before its route has selected the wallet.
-func (c *call) findKeyWallet() *wallet.Wallet {
+// findKeyWallet returns the wallet of c's idempotency key. It returns neither a wallet nor an error if that wallet
+// does not exist, or is closed and lacks the key. A request can be refused before its route has selected the wallet.
+func (c *call) findKeyWallet() (*wallet.Wallet, error) {
 	if c.wallet != nil || c.host == nil {
-		return c.wallet
+		return c.wallet, nil
 	}
-	w, _ := c.host.WalletForRepeat(c.request.PathValue(walletParameter), c.getKey()) // A missing one has no key.
-	return w
+	w, err := c.host.WalletForRepeat(c.request.PathValue(walletParameter), c.getKey())
+	if err == nil {
+		return w, nil
+	} else if errors.Is(err, wallet.ErrNotExist) || errors.Is(err, wallet.ErrAccountClosed) {
+		err = nil
+	}
+	return nil, err
 }

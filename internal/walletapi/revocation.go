@@ -3,6 +3,8 @@ package walletapi
 import (
 	"context"
 	"errors"
+
+	"example.com/lodestone/wallet"
 )
 
 // trackCall makes the context of c's request end with errTokenReplaced once its token no longer gives required access.
@@ -11,7 +13,9 @@ func (c *call) trackCall(required access) (finish func()) {
 	ctx, cancel := context.WithCancelCause(c.request.Context())
 	c.request = c.request.WithContext(ctx)
 	c.runningCalls.Store(c, func() {
-		if err := c.checkAccess(required); errors.Is(err, errUnauthorized) || errors.Is(err, errInsufficientScope) {
+		// A token whose row cannot be read may be the replaced one.
+		err := c.checkAccess(required)
+		if err != nil && !errors.Is(err, wallet.ErrAccountClosed) && !errors.Is(err, errTokensSuspended) {
 			cancel(errTokenReplaced)
 		}
 	})

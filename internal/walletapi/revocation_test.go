@@ -3,6 +3,7 @@ package walletapi_test
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -99,4 +100,35 @@ func TestFailedTokenWriteStopsTheDaemon(t *testing.T) {
 		_, _, err := h.sendRequest("", "GET /healthz")
 		return err != nil
 	})
+}
+
+func TestTokenIsRevokedOnceItsFileHasOtherContent(t *testing.T) {
+	const newToken = "new-" + administratorToken
+	h := startTestHost(t)
+	requireNoError(t, os.Chmod(h.files.BackupToken, 0o644))
+	requireNoError(t, errors.Join(os.Chmod(h.files.Token, 0o644), os.WriteFile(h.files.Token, []byte(newToken), 0o600)))
+	h.waitForResponse(administratorToken, "GET /v1/wallets", "unauthorized")
+	h.requireResponse(newToken, "GET /v1/wallets", http.StatusUnauthorized, "unauthorized")
+	requireNoError(t, os.Chmod(h.files.Token, 0o600))
+	h.waitForResponse(newToken, "GET /v1/wallets", "alice")
+	h.requireResponse(backupToken, "POST /v1/backup", http.StatusOK, "lodestone-backup")
+}
+
+func TestOnlyTheOperatorGetsTheTextOfAStorageError(t *testing.T) {
+	const request = `POST /wallets/alice/v1/transfer?timeout_ms=1 {"to":"bob","amount":1}`
+	h := startTestHost(t)
+	h.idempotencyKey = "order"
+	h.requireResponse(administratorToken, request, http.StatusServiceUnavailable, "pending")
+	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable,
+		`{"error":"the transfer is unfinished, and the host finishes it; the daemon's log has the cause;`)
+	requireNoError(t, h.closeTokens())
+	h.requireResponse("unknown", request, http.StatusInternalServerError, `{"error":"the host could not complete`)
+}
+
+func TestFailedTokenReadEndsARunningRequestAtARevocation(t *testing.T) {
+	h := startTestHost(t)
+	stream := h.openEventStream("bob")
+	requireNoError(t, errors.Join(h.closeTokens(), os.Remove(h.files.MetricsToken)))
+	_, err := io.ReadAll(stream)
+	requireNoError(t, err)
 }

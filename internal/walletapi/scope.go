@@ -1,6 +1,7 @@
 package walletapi
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,7 +53,19 @@ var routeScopes = map[string]scopeSet{
 	"POST /v1/gap/acknowledge": scopeSend,
 }
 
-// parseScopes returns allScopes if names is nil.
+// decodeScopes returns the scopes of a request's field, or allScopes if field is absent.
+func decodeScopes(field json.RawMessage) (scopeSet, error) {
+	if field == nil {
+		return allScopes, nil
+	}
+	var names []string
+	if json.Unmarshal(field, &names) != nil {
+		return 0, buildRequestError("scopes is %.32s, expected a list of strings", field)
+	}
+	return parseScopes(names)
+}
+
+// parseScopes refuses empty names.
 func parseScopes(names []string) (scopes scopeSet, err error) {
 	for _, name := range names {
 		index := slices.Index(scopeNames[:], name)
@@ -61,10 +74,8 @@ func parseScopes(names []string) (scopes scopeSet, err error) {
 		}
 		scopes |= 1 << index
 	}
-	if names == nil {
-		return allScopes, nil
-	} else if scopes == 0 {
-		return 0, buildRequestError("scopes is empty, expected at least one of read, receive and send")
+	if scopes == 0 {
+		return 0, buildRequestError("scopes is empty or null, expected at least one of read, receive and send")
 	}
 	return scopes, nil
 }

@@ -74,8 +74,8 @@ func TestScopedTokenCannotWidenItselfAndEndsWithItsReplacement(t *testing.T) {
 	for _, forged := range []string{secret, "send." + secret, "read.receive.send." + secret, "receive.read." + secret} {
 		h.requireResponse(forged, send, http.StatusUnauthorized, "unauthorized")
 	}
-	for _, scopes := range []string{"", `"write"`, `"read",""`} {
-		h.requireResponse(administratorToken, `POST /v1/wallets/alice/token {"scopes":[`+scopes+"]}",
+	for _, scopes := range []string{"null", "[]", "[null]", `["write"]`, `["read",""]`} {
+		h.requireResponse(administratorToken, `POST /v1/wallets/alice/token {"scopes":`+scopes+"}",
 			http.StatusBadRequest, "scopes")
 	}
 	h.stop()

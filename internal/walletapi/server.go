@@ -165,7 +165,7 @@ func (s *service) followConfiguration(ctx context.Context) {
 			loggedCause = ""
 		} else if err.Error() != loggedCause {
 			loggedCause = err.Error()
-			s.options.Logger.Error("credential file ignored; its previous content stays in use", "error", err)
+			s.options.Logger.Error("a credential file is invalid, and its content is not in use", "error", err)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func TestReplacedCertificateAndTokenTakeEffect(t *testing.T) {
 	h.clientTLS = writeCertificate(t, path)
 	h.waitForResponse(newToken, "GET /v1/wallets", "alice")
 	h.requireResponse(administratorToken, "GET /v1/wallets", http.StatusUnauthorized, "")
-	h.requireResponse(backupToken, "POST /v1/backup", http.StatusOK, "lodestone-backup")
+	h.waitForResponse(backupToken, "POST /v1/backup", "unauthorized")
 	h.clientTLS = nil
 	if status, _, _ := h.sendRequest(newToken, "GET /v1/wallets"); status != http.StatusBadRequest {
 		t.Errorf("status without TLS is %d, expected 400", status)

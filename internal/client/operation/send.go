@@ -50,14 +50,27 @@ func (c *Call) selectAmount(locked client.Locked) ([]coin.ID, error) {
 }
 
 func (c *Call) reportSend() State {
-	if c.transferErr != nil {
-		return c.failAfterSync(c.transferErr)
+	// The closure of the account ends the wait for the sync, and does not undo the stored send.
+	if _, err := c.endWait(c.isStored); err != nil {
+		return c.failAfterSync(err)
+	} else if c.transferErr != nil {
+		return c.commit(nil, (*Call).readStoredSend)
 	}
 	c.result.ID = c.record.ID
 	if c.request.getResultState() != ResultNotDue {
 		c.result.Unreported = []uint64{c.result.ID}
 	}
 	return c.succeed()
+}
+
+// readStoredSend gives the result the coins of the new send, whose offers the client has not returned.
+func (c *Call) readStoredSend() State {
+	send, err := c.machine.readRecord(c.record.ID)
+	if err != nil {
+		return c.finish(err)
+	}
+	c.result.Coins, c.transferErr = send.Coins, nil
+	return c.continueWith((*Call).reportSend)
 }
 
 // repeatSend answers with the stored send, and with what has become of its coins.
