@@ -7,10 +7,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/lodestone/internal/testenv"
+	"example.com/lodestone/internal/treefile"
+	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/wallet"
 )
@@ -104,4 +107,36 @@ func TestHostWithoutItsDatabaseFailsEveryCallUntilItIsReopened(t *testing.T) {
 	requireEqual(t, "gap", host.Gap(), wallet.HostGap{})
 	_, err := wallet.Create(t.Context(), createDirectory(), localFleet.Description, options)
 	requireError(t, err, wallet.ErrDatabaseConfig)
+}
+
+func TestMoveLeavesNoTokenAndNoRestoreMarkInTheDirectory(t *testing.T) {
+	directory, options := createDirectory(), buildDatabaseOptions(testenv.StartPostgres(t))
+	requireError(t, createTestHost(t, directory).Close(), nil)
+	markPath := filepath.Join(directory, walletstore.RestoredFileName)
+	steps := []func() error{
+		func() error { return wallet.MoveHostToDatabase(t.Context(), directory, options) },
+		// The move of v0.5.0 left both.
+		func() error { return must(wallet.OpenHost(t.Context(), directory, options)).Close() },
+	}
+	for _, runStep := range steps {
+		tokens := must(walletstore.OpenTokenFile(vfs.OS, directory))
+		err := tokens.Update(func(rows *treefile.Transaction) error {
+			return errors.Join(rows.Put([]byte("token/alice"), []byte{1}), rows.Put([]byte("closed/bob"), []byte{1}))
+		})
+		requireError(t, errors.Join(err, tokens.Close(), os.WriteFile(markPath, nil, 0o600)), nil)
+		requireError(t, runStep(), nil)
+
+		var keys []string
+		tokens = must(walletstore.OpenTokenFile(vfs.OS, directory))
+		err = tokens.View(func(rows *treefile.Transaction) error {
+			for key := range rows.ListAllRows() {
+				keys = append(keys, string(key))
+			}
+			return nil
+		})
+		requireError(t, errors.Join(err, tokens.Close()), nil)
+		requireEqual(t, "keys in tokens.db", strings.Join(keys, " "), "closed/bob")
+		_, err = os.Stat(markPath)
+		requireError(t, err, os.ErrNotExist)
+	}
 }

@@ -39,7 +39,7 @@ var ErrConfig = errors.New("wrong database configuration")
 
 // sessionSettings runs on each new connection. The timeouts release the locks of a paused or lost client. None of them
 // applies while a commit awaits replication. Each query has one good plan, which must not depend on the table's size
-// when it was prepared.
+// when it was prepared. A reload of the server changes no value that the session has set.
 const sessionSettings = `
 	SET statement_timeout = '30s'; SET lock_timeout = '1s'; SET idle_in_transaction_session_timeout = '5s';
 	SET tcp_user_timeout = '5s'; SET tcp_keepalives_idle = 2; SET tcp_keepalives_interval = 1;
@@ -47,7 +47,8 @@ const sessionSettings = `
 	SET default_transaction_isolation = 'read committed'; SET client_min_messages = warning;
 	SET plan_cache_mode = force_generic_plan; SET jit = off; SET enable_seqscan = off; SET enable_bitmapscan = off;
 	SET enable_hashjoin = off; SET enable_mergejoin = off;
-	SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') <> 'remote_apply'`
+	SELECT set_config('synchronous_commit',
+		CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)`
 
 // Config describes a database, and the process that uses it.
 type Config struct {

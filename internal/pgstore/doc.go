@@ -28,7 +28,8 @@
 //
 // # Lost commits
 //
-// Each process keeps its position, the highest commit that it has made or seen, in a file of its own. A process whose
+// Each process keeps its position, the highest commit that it has made or seen, in a file of its own. A holder
+// overwrites it before it acknowledges a commit, and syncs it each second. A process whose
 // position the database lacks records a loss, which also ends the lease. After a change of the timeline, only the
 // holder of the last term knows that no commit is missing. A holder knows that its term was the last only if it has not
 // been restarted and each takeover awaited a replica, or from Config.IsMoved. Any other process waits for such a
@@ -36,4 +37,5 @@
 //
 // The position file is a JSON object of version 1: term, term_id and commit_count, is_final if this process held
 // that term and has made its last commit in it, and that process's random verifier_id if replication was synchronous.
+// Spaces pad it to 256 bytes.
 package pgstore

@@ -97,14 +97,19 @@ func (s *Store) renewLease(lease time.Duration) error {
 	return s.leaseSession.checkCommit(err)
 }
 
-// keepPosition writes the position file until s fails or is closed. A slow disk thus delays no commit or renewal.
-func (s *Store) keepPosition() {
-	for {
+// syncPosition syncs the position file until s fails or is closed. A slow disk thus delays no commit or renewal.
+func (s *Store) syncPosition() {
+	for syncedCount := s.term.commitCount; ; {
 		select {
 		case <-s.context.Done():
 			return
 		case <-time.After(positionInterval):
-			s.positionFile.writeIfDue(s.getPosition(false))
+		}
+		if commitCount := s.head.Load().commitCount; commitCount != syncedCount {
+			if err := s.openPosition.Sync(); err != nil {
+				_ = s.fail(err)
+			}
+			syncedCount = commitCount
 		}
 	}
 }

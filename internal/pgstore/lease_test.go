@@ -143,3 +143,38 @@ func TestStandbyWaitsForAnUnreachableServer(t *testing.T) {
 	requireValue(t, s, "part-a", "1")
 	requireLossTerm(t, s, 0)
 }
+
+func TestReloadDoesNotLowerTheCommitLevelOfASession(t *testing.T) {
+	server, config := createStore(t)
+	setDefaultLevel := func(level string) {
+		server.Execute("ALTER SYSTEM SET synchronous_commit = " + level)
+		server.Execute("SELECT pg_reload_conf()")
+	}
+	openSession := func(expectedDefault string) *session {
+		for {
+			s, err := config.openSession(t.Context())
+			requireNoError(t, err)
+			if readSetting(t, s, "reset_val") == expectedDefault {
+				return s
+			}
+			s.close()
+		}
+	}
+	setDefaultLevel("remote_apply")
+	s := openSession("remote_apply")
+	defer s.close()
+	setDefaultLevel("local")
+	for readSetting(t, s, "reset_val") != "local" { // The session has not read the file yet.
+		time.Sleep(time.Millisecond)
+	}
+	if level := readSetting(t, s, "setting"); level != "remote_apply" {
+		t.Fatalf("synchronous_commit = %s, expected remote_apply", level)
+	}
+}
+
+func readSetting(t *testing.T, s *session, column string) (value string) {
+	t.Helper()
+	query := "SELECT " + column + " FROM pg_settings WHERE name = 'synchronous_commit'"
+	requireNoError(t, s.QueryRow(t.Context(), query).Scan(&value))
+	return value
+}

@@ -95,7 +95,8 @@ func (s *Store) checkLogLength(length int64) error {
 		ErrConfig, length, expected)
 }
 
-// commit logs the changes of t in one round trip, and then publishes them. The caller holds writerMutex.
+// commit logs the changes of t in one round trip, stores the position, and then publishes them.
+// The caller holds writerMutex.
 func (s *Store) commit(t *transaction) error {
 	changes := columns{make([][]byte, 0, t.changes.Len()), make([][]byte, 0, t.changes.Len())}
 	t.changes.Ascend(func(change Row) bool {
@@ -109,6 +110,12 @@ func (s *Store) commit(t *transaction) error {
 	if isNoRows(err) {
 		return errTermEnded
 	} else if err := s.writer.checkCommit(err); err != nil {
+		return err
+	}
+	next := s.getPosition(false)
+	next.CommitCount++
+	//safeguard:replace database-position-precedes-answer overwritePosition(s.openPosition, next) => error(nil)
+	if err := overwritePosition(s.openPosition, next); err != nil {
 		return err
 	}
 	s.log.addChanges(changes)

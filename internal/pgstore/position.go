@@ -13,7 +13,9 @@ import (
 
 const (
 	positionVersion = 1
-	// positionInterval is how far the position file may lag behind a running process.
+	// positionFileSize is within one sector, so that an overwrite is atomic and needs no free space.
+	positionFileSize = 256
+	// positionInterval is how far the position file may lag behind a standby, and its synced content behind a holder.
 	positionInterval = time.Second
 )
 
@@ -43,6 +45,11 @@ type storedPosition struct {
 	position
 }
 
+func (p position) encode() []byte {
+	text, _ := json.Marshal(storedPosition{positionVersion, p}) // Its field types always encode.
+	return fmt.Appendf(nil, "%-*s\n", positionFileSize-1, text)
+}
+
 // positionFile is the file Config.PositionPath. It is for one goroutine at a time.
 type positionFile struct {
 	config    *Config
@@ -69,16 +76,45 @@ func (c *Config) readPositionFile() (*positionFile, error) {
 
 // write durably stores current.
 func (f *positionFile) write(current position) error {
+	f.writeTime = time.Now()
+	file, err := f.open(current)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// open durably stores current, and returns the file for overwritePosition.
+func (f *positionFile) open(current position) (vfs.File, error) {
+	fileSystem, path := f.config.FS, f.config.PositionPath
+	if text, err := vfs.ReadFile(fileSystem, path); err != nil || len(text) != positionFileSize {
+		if err := vfs.WriteFile(fileSystem, path, current.encode()); err != nil {
+			return nil, err
+		}
+	}
+	file, err := fileSystem.OpenReadWrite(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(overwritePosition(file, current), file.Sync()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	f.stored = current
+	return file, nil
+}
+
+// overwritePosition stores current so that it survives the death of the process.
+func overwritePosition(file vfs.File, current position) error {
+	_, err := file.WriteAt(current.encode(), 0)
+	return err
+}
+
+// writeIfChanged is write unless the file has current.
+func (f *positionFile) writeIfChanged(current position) error {
 	if current == f.stored {
 		return nil
 	}
-	text, _ := json.Marshal(storedPosition{positionVersion, current}) // Its field types always encode.
-	f.writeTime = time.Now()
-	if err := vfs.WriteFile(f.config.FS, f.config.PositionPath, append(text, '\n')); err != nil {
-		return err
-	}
-	f.stored = current
-	return nil
+	return f.write(current)
 }
 
 // writeIfDue is write for a new term, or after positionInterval. It logs the first of consecutive failures.
@@ -86,7 +122,7 @@ func (f *positionFile) writeIfDue(current position) {
 	if current.TermID == f.stored.TermID && time.Since(f.writeTime) < positionInterval {
 		return
 	}
-	err := f.write(current)
+	err := f.writeIfChanged(current)
 	if err != nil && !f.hasFailed {
 		slog.Warn("the position file is not written, so after a restart lost commits may go unnoticed", "error", err)
 	}

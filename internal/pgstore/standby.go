@@ -103,14 +103,14 @@ func Acquire(ctx context.Context, config Config) (*Store, error) {
 			s.session, delay, err = nil, reconnectInterval, classifyError(err)
 		}
 		if errors.Is(err, ErrConfig) {
-			return nil, errors.Join(err, file.write(s.position))
+			return nil, errors.Join(err, file.writeIfChanged(s.position))
 		} else if err != nil && ctx.Err() == nil {
 			s.logOnce(slog.LevelWarn, "waiting for the database", "error", err)
 		}
 		select {
 		case <-ctx.Done():
 			s.session.close()
-			return nil, errors.Join(ctx.Err(), file.write(s.position))
+			return nil, errors.Join(ctx.Err(), file.writeIfChanged(s.position))
 		case <-time.After(delay):
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"example.com/lodestone/internal/rowstore"
+	"example.com/lodestone/internal/vfs"
 )
 
 // releaseTimeout bounds the wait of Close for the server. Without the release, a standby waits for the lease to expire.
@@ -27,12 +28,14 @@ type Store struct {
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	// leaseSession belongs to keepLease, and positionFile to keepPosition, until Close.
+	// leaseSession belongs to keepLease until Close.
 	leaseSession *session
 	leaseContext context.Context
 	cancelLease  context.CancelFunc
 	leaseExpiry  atomic.Pointer[time.Time]
 	positionFile *positionFile
+	// openPosition is positionFile, which each commit overwrites.
+	openPosition vfs.File
 	// verifierID is that of the position, as of the last renewal.
 	verifierID atomic.Int64
 
@@ -62,10 +65,11 @@ func openStore(config *Config, file *positionFile, leaseSession *session, begun 
 	s.log = logBuffer{changes: newChangeSet(), checkpointSize: defaultCheckpointSize}
 	s.workers.Go(s.keepLease)
 	// A file that still called the previous term final would verify a timeline that lacks this one.
-	err = file.write(s.getPosition(false))
-	if err == nil {
-		s.workers.Go(s.keepPosition)
+	if s.openPosition, err = file.open(s.getPosition(false)); err == nil {
+		s.workers.Go(s.syncPosition)
 		err = s.connect()
+	} else {
+		err = wrapUnavailable(err)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -139,7 +143,10 @@ func (s *Store) Close() error {
 		s.cancelLease()
 	}
 	s.workers.Wait()
-	err := s.positionFile.write(s.getPosition(true))
+	if s.openPosition != nil {
+		_ = s.openPosition.Close() // The next write syncs the file.
+	}
+	err := s.positionFile.writeIfChanged(s.getPosition(true))
 	if isUsable {
 		_ = s.renewLease(0) // After a failure the lease expires.
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/pgstore"
@@ -72,6 +73,12 @@ func (c *Config) describeMove() error {
 
 // openPostgres completes d, which holds the directory's lock, once it has the lease. After an error d is closed.
 func (d *Database) openPostgres(ctx context.Context) (err error) {
+	// The move of v0.5.0 left the files in force.
+	if d.config.hasPositionFile() {
+		if err := d.config.retireMovedFiles(); err != nil {
+			slog.Warn("outdated tokens may remain in the directory; delete the file", "file", TokenFileName, "error", err)
+		}
+	}
 	d.postgres, err = d.config.Acquire(ctx, d.config.buildPostgresConfig(d.Key))
 	if err != nil {
 		return errors.Join(err, d.lock.Close())

@@ -1,10 +1,12 @@
 package walletstore
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 
 	"example.com/lodestone/internal/fleetwatch"
@@ -14,6 +16,9 @@ import (
 
 // tableMove exists only in a disabled wallet.db. Its row is the pgstore.MoveID. The value is part of the stored format.
 const tableMove = 33
+
+// ClosureKeyPrefix starts the key of each row of [TokenFileName] that records a closed account, and no token.
+const ClosureKeyPrefix = "closed/"
 
 // readMoveID returns the ID under which PostgreSQL has the rows of the file of d, if that is disabled.
 func (d *Database) readMoveID() (id pgstore.MoveID, isMoved bool, err error) {
@@ -36,7 +41,7 @@ func (d *Database) checkNotMoved() error {
 	return err
 }
 
-// MoveToPostgres copies the host of config and its tokens to config.Postgres, and disables its wallet.db.
+// MoveToPostgres copies the host of config and its tokens to config.Postgres, and disables its wallet.db and tokens.db.
 // At any instant at most one of the two is usable. After an error or a crash, the same call finishes the move.
 func MoveToPostgres(ctx context.Context, config Config) (err error) {
 	d, err := lockDirectory(ctx, config)
@@ -53,6 +58,9 @@ func MoveToPostgres(ctx context.Context, config Config) (err error) {
 	id, isMoved, err := d.readMoveID()
 	if err == nil && !isMoved {
 		id, err = d.stageAndDisable(ctx)
+	}
+	if err == nil {
+		err = config.retireMovedFiles()
 	}
 	if err != nil {
 		return err
@@ -88,6 +96,39 @@ func (d *Database) stageAndDisable(ctx context.Context) (id pgstore.MoveID, err 
 	return id, d.file.update(func(t transaction) error {
 		return t.putRow(buildTablePrefix(hostNumber, tableMove), id[:])
 	})
+}
+
+// retireMovedFiles deletes from a directory whose host is in PostgreSQL what rows have replaced: the file
+// [RestoredFileName], and the tokens in [TokenFileName], which a copy of that file would revive. Its closures stay.
+func (c *Config) retireMovedFiles() (err error) {
+	if err := c.FS.Remove(c.getPath(RestoredFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if _, err := c.FS.CountHardLinks(c.getPath(TokenFileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	tokens, err := OpenTokenFile(c.FS, c.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(tokens.Update(deleteTokens), tokens.Close())
+}
+
+// deleteTokens tags each deletion, so that an older copy of the file loses the token too.
+func deleteTokens(rows *treefile.Transaction) error {
+	var keys [][]byte
+	for key := range rows.ListAllRows() {
+		if !bytes.HasPrefix(key, []byte(ClosureKeyPrefix)) {
+			keys = append(keys, bytes.Clone(key))
+		}
+	}
+	for _, key := range keys {
+		rows.AddTag(treefile.ComputeTag(key))
+		if err := rows.Delete(key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // listMovedRows yields the rows of wallet.db as they are, and new ones for tokens and the directory's other state.
