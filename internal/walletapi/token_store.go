@@ -18,7 +18,7 @@ import (
 const (
 	tokenStoreFileName = walletstore.TokenFileName
 	// The row of a closed account has closureKeyPrefix, with which no wallet ID starts, and the ID. Its value is closureVersion.
-	closureKeyPrefix = "closed/"
+	closureKeyPrefix = walletstore.ClosureKeyPrefix
 	closureVersion   = 1
 )
 
