@@ -63,8 +63,8 @@ func (u Unit) FormatAmount(amount int) string {
 }
 
 // ParseAmount returns the positive amount that a person has typed. A number with a decimal point or the name of u is
-// in that unit: "12.5", "12.50" and "12.50 usd" are 1250, and "12 USD" is 1200. A bare whole number counts the
-// smallest unit, as it did before the fleet had a unit. It never rounds. An error wraps [ErrInvalidAmount].
+// in that unit: "12.5", "12.50" and "12.50 usd" are 1250, and "12 USD" is 1200. If u has decimals, a bare whole
+// number is refused, since "12" may mean 12.00 or 0.12. It never rounds. An error wraps [ErrInvalidAmount].
 func (u Unit) ParseAmount(text string) (int, error) {
 	match := amountPattern.FindStringSubmatch(strings.TrimSpace(text))
 	if match == nil {
@@ -88,6 +88,9 @@ func (u Unit) ParseAmount(text string) (int, error) {
 		return 0, u.buildAmountError(text, "is above the limit of "+u.FormatAmount(MaxAmount))
 	case amount == 0:
 		return 0, u.buildAmountError(text, "is zero")
+	case fraction+name == "" && u.Decimals > 0:
+		return 0, fmt.Errorf("%w: %d may count whole units or the smallest unit; write %[2]d.%s for %[2]d %[4]s, or %s",
+			ErrInvalidAmount, amount, strings.Repeat("0", u.Decimals), u.Name, u.FormatNumber(amount))
 	default:
 		return amount, nil
 	}

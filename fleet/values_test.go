@@ -92,7 +92,7 @@ func TestSuccessionOnlyAddsValidRanges(t *testing.T) {
 
 func TestAmountsAreParsedExactlyOrRefused(t *testing.T) {
 	for text, expected := range map[string]int{
-		"12.50": 1250, "12.5": 1250, "1250": 1250, " 12.50 usd\n": 1250, "12USD": 1200, "12\u00a0USD": 1200,
+		"12.50": 1250, "12.5": 1250, " 12.50 usd\n": 1250, "12USD": 1200, "12\u00a0USD": 1200,
 		"0.01": 1, "007.10": 710, "0.29": 29, "21474836.47": math.MaxInt32,
 	} {
 		if amount, err := dollar.ParseAmount(text); amount != expected || err != nil {
@@ -100,7 +100,7 @@ func TestAmountsAreParsedExactlyOrRefused(t *testing.T) {
 		}
 	}
 	for text, reason := range map[string]string{
-		"12,50": "comma", "1,250.00": "comma", "12.505": "decimal places", "1.000": "decimal places",
+		"1250": "write 1250.00 for 1250 USD, or 12.50", "12,50": "comma", "1,250.00": "comma", "12.505": "decimal places", "1.000": "decimal places",
 		"1e3": "plain", "0x10": "plain", "1_000": "plain", "1 250": "plain", "+5": "plain", "$5": "plain", "": "plain",
 		"12.": "plain", ".5": "plain", "1.2.3": "plain", "١٢": "plain", "NaN": "plain", "12 EUR": "another unit",
 		"5k": "another unit", "-12.50": "negative", "−1": "negative", "0": "zero", "0.00": "zero",
@@ -109,6 +109,11 @@ func TestAmountsAreParsedExactlyOrRefused(t *testing.T) {
 		_, err := dollar.ParseAmount(text)
 		if !errors.Is(err, fleet.ErrInvalidAmount) || !strings.Contains(err.Error(), reason) {
 			t.Errorf("%q: error is %v, expected ErrInvalidAmount with %q", text, err, reason)
+		}
+	}
+	for _, unit := range []fleet.Unit{{}, {Name: "JPY"}} {
+		if amount, err := unit.ParseAmount("12"); amount != 12 || err != nil {
+			t.Errorf("12 is %d with error %v in unit %+v, expected 12", amount, err, unit)
 		}
 	}
 	if amount, err := (fleet.Unit{}).ParseAmount("12.0"); err == nil {

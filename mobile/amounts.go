@@ -1,10 +1,12 @@
 package mobile
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/wallet"
 )
 
@@ -29,11 +31,21 @@ func (w *Wallet) FormatAmount(amount int64) (string, error) {
 
 // ParseAmount returns the positive amount that a user has typed in the fleet's unit: with 2 decimals, "12.5" is 1250
 // and "12" is 1200. It never rounds, and refuses a comma, so replace the locale's decimal separator by a point first.
+//
+// A wallet that knows no unit first asks the servers whether the fleet has got one. Only such a wallet
+// can give the code "no_quorum" or "suspended".
 func (w *Wallet) ParseAmount(text string) (int64, error) {
-	unit := w.getOpened().Fleet().GetUnit()
+	opened := w.getOpened()
+	unit := opened.Fleet().GetUnit()
+	if unit == (fleet.Unit{}) {
+		confirmed, err := opened.ConfirmFleet(context.Background())
+		if unit = confirmed.GetUnit(); err != nil && unit == (fleet.Unit{}) {
+			return 0, err
+		}
+	}
 	text = strings.TrimSpace(text)
 	if text != "" && strings.Trim(text, "0123456789") == "" {
-		text += unit.Name // Unit.ParseAmount takes a bare whole number for a count of the smallest unit.
+		text += unit.Name // Unit.ParseAmount refuses a bare whole number.
 	}
 	amount, err := unit.ParseAmount(text)
 	return int64(amount), err

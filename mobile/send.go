@@ -3,6 +3,7 @@ package mobile
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"example.com/lodestone/wallet"
 )
@@ -15,6 +16,9 @@ type Payment struct {
 	// Text is for the payee. Whoever has it can take the coins.
 	Text string
 }
+
+// String omits Text. Without it, the bindings' toString would put every field into an app's log.
+func (p Payment) String() string { return fmt.Sprintf("Payment{ID:%d,Amount:%d}", p.ID, p.Amount) }
 
 func convertPayment(id wallet.OperationID, payment *wallet.Payment) *Payment {
 	return &Payment{ID: int64(id), Amount: int64(payment.Amount()), Text: string(payment.Encode())}

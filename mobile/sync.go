@@ -79,6 +79,9 @@ func syncCoins(ctx context.Context, opened *wallet.Wallet) (*SyncResult, error) 
 	if err != nil {
 		return nil, err
 	}
+	if report.Healthy+len(report.Unhealthy) == 0 {
+		opened.UpdateFleet(ctx) // No other request has reached the servers.
+	}
 	return summarizeRepair(report)
 }
 

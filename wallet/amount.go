@@ -97,13 +97,6 @@ func (w *Wallet) checkCapacity(amount int) error {
 	return nil
 }
 
-// UpdateFleet asks the servers for up to 4 s whether the fleet has a later succession, and returns the fleet.
-// A wallet that is not running thus learns a new unit or denomination. Without answers the known fleet stands.
-func (w *Wallet) UpdateFleet(ctx context.Context) *fleet.Fleet {
-	w.probeFleet(ctx)
-	return w.host.follower.AwaitFleet()
-}
-
 // verifyValues returns an error unless the fleet's signed ranges give each of offers its stated value.
 // It asks the servers only if a coin may be in a range that the wallet does not know.
 func (w *Wallet) verifyValues(ctx context.Context, offers []client.Offer) error {

@@ -119,6 +119,8 @@ func TestAmounts(t *testing.T) {
 	t.Run("key after a gap", f.testKeyAfterGap)
 	t.Run("host", f.testHost)
 	t.Run("mobile text", f.testMobileAmountText)
+	t.Run("mobile text without the succession", f.testOutdatedPhone)
+	t.Run("running wallet without coins", f.testEmptyWalletLearnsTheUnit)
 	t.Run("mobile change", f.testMobileChange)
 	t.Run("mobile refund", f.testMobileRefund)
 	t.Run("free ranges", f.testFreeRanges)
@@ -188,6 +190,17 @@ func (f *valuedFleet) testOutdatedWallets(t *testing.T) {
 	restored := openTestWallet(t, directory)
 	requireEqual(t, "restored balance", getAmounts(restored), wallet.Balance{Owned: 500, Restored: 500, Unit: dollar})
 	requireHistoryAddsUp(t, restored.Wallet, 500)
+}
+
+func (f *valuedFleet) testEmptyWalletLearnsTheUnit(t *testing.T) {
+	w := f.createWallet(t, f.first)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	go func() { _ = w.Run(ctx) }()
+	for w.Balance().Unit != dollar && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	requireEqual(t, "unit", w.Balance().Unit, dollar)
 }
 
 func (f *valuedFleet) testChange(t *testing.T) {
@@ -321,6 +334,9 @@ func (f *valuedFleet) testOutage(t *testing.T) {
 	requireEqual(t, "pending amount", must(shop.Receive(startShortTimeout(t), hostedRequest)).Pending, 20)
 	_, err := outdated.Receive(startShortTimeout(t), request)
 	requireError(t, err, wallet.ErrNoQuorum)
+	_, err = outdated.Mint(startShortTimeout(t), wallet.MintRequest{KeyPath: f.GetMintKeyPath(), Amount: 20, Denomination: 20})
+	requireError(t, err, wallet.ErrNoQuorum)
+	requireErrorCode[int64](t, "no_quorum")(f.openOutdatedPhone(t).ParseAmount("12"))
 	result := must(payee.Receive(startShortTimeout(t), request))
 	requireEqual(t, "pending result", [3]any{result.Pending, result.Kept, result.Change == nil}, [3]any{20, 0, true})
 	payee.reopen(t)

@@ -130,9 +130,9 @@ func (w *Wallet) Coins(query CoinQuery) (CoinPage, error) {
 	holdings, next := w.client.ListHoldings(coin.ID(query.From), query.Limit, states...)
 	hasUnit := w.Fleet().GetUnit() != fleet.Unit{}
 	for _, holding := range holdings {
-		value := int(holding.Value)
-		if hasUnit {
-			value = holding.Value.GetAmount()
+		value := holding.Value.GetAmount()
+		if !hasUnit && value == 1 {
+			value = 0
 		}
 		page.Coins = append(page.Coins, Coin{
 			CoinID(holding.Coin), uint32(holding.Generation), coinStates[holding.State],

@@ -25,6 +25,8 @@ const (
 type answerLog struct {
 	// The times are durations since processStartTime. serviceTimes counts only answers with wire.StatusOK.
 	answerTimes, serviceTimes [fleet.ServerCount]atomic.Int64
+	// sequences holds the fleet sequence of each server's last answer.
+	sequences [fleet.ServerCount]atomic.Int32
 	// requestTime is when a wallet of the host last sent a request.
 	requestTime atomic.Int64
 	// probeTime is when a call last sent a probe.
@@ -47,6 +49,7 @@ func (*answerLog) ObserveTickets(coin.ServerIndex, []coin.Version, quorum.Epoch,
 
 func (l *answerLog) ObserveReply(server coin.ServerIndex, _ *wire.Request, reply *wire.Reply, _ time.Duration) {
 	l.follower.NoteSequence(server, int(reply.FleetSequence))
+	l.sequences[server].Store(int32(reply.FleetSequence))
 	now := int64(time.Since(processStartTime))
 	if l.answerTimes[server].Store(now); reply.Status == wire.StatusOK {
 		l.serviceTimes[server].Store(now)

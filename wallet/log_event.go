@@ -80,6 +80,9 @@ func convertEvent(stored *walletstore.Event) LogEvent {
 			int(recovery.Server), recovery.Incarnation, uint32(recovery.Horizon), recovery.HorizonTime,
 		}
 	}
+	if event.Operation != nil {
+		event.Operation.IsUndelivered = false // The mark follows the commit, and has no event of its own.
+	}
 	return event
 }
 

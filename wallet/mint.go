@@ -79,7 +79,9 @@ func (w *Wallet) planMint(ctx context.Context, request *MintRequest) (amount int
 	}
 	servers, value := w.Fleet(), request.Denomination
 	if value > 0 && !slices.Contains(servers.ListDenominations(), value) {
-		servers = w.UpdateFleet(ctx)
+		if servers, err = w.ConfirmFleet(ctx); err != nil && !slices.Contains(servers.ListDenominations(), value) {
+			return 0, nil, err
+		}
 	}
 	stocks := denomination.BuildMix(servers.ListDenominations(), amount)
 	switch unit := servers.GetUnit(); {
@@ -194,17 +196,11 @@ func (w *Wallet) loadMintKey(ctx context.Context, path string, key ed25519.Priva
 		return nil, err
 	}
 	if !w.Fleet().MintKey.Equal(key.Public()) {
-		w.probeFleet(ctx)
+		if _, err := w.ConfirmFleet(ctx); err != nil && !w.Fleet().MintKey.Equal(key.Public()) {
+			return nil, err
+		}
 	}
 	return key, w.checkMintKey(key, path)
-}
-
-// probeFleet asks the servers about one coin, so that their replies show any succession.
-func (w *Wallet) probeFleet(ctx context.Context) {
-	const timeout = 2 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	_, _ = watchClaims(ctx, w.client, []client.Claim{{Version: coin.Version{Generation: 1}}}) // Without replies the known fleet stands.
 }
 
 func (w *Wallet) checkMintKey(key ed25519.PrivateKey, path string) error {

@@ -19,6 +19,21 @@ func (f *valuedFleet) openPhone(t *testing.T, values ...int) *mobile.Wallet {
 	return phone
 }
 
+// openOutdatedPhone returns a new wallet whose app has the fleet file from before the unit.
+func (f *valuedFleet) openOutdatedPhone(t *testing.T) *mobile.Wallet {
+	phone := must(mobile.CreateWallet(createDirectory(), string(f.first.Encode()), ""))
+	t.Cleanup(func() { requireError(t, phone.Suspend(), nil) })
+	return phone
+}
+
+func (f *valuedFleet) testOutdatedPhone(t *testing.T) {
+	requireEqual(t, "amount of 12", must(f.openOutdatedPhone(t).ParseAmount("12")), int64(1200))
+	phone := f.openOutdatedPhone(t)
+	requireError(t, phone.Suspend(), nil)
+	must(phone.SyncWallet(60_000))
+	requireEqual(t, "unit after SyncWallet", phone.GetUnit().Name, "USD")
+}
+
 func (f *valuedFleet) testMobileAmountText(t *testing.T) {
 	phone := f.openPhone(t, 1)
 	requireEqual(t, "unit", *phone.GetUnit(), mobile.Unit{Name: "USD", Decimals: 2})

@@ -17,6 +17,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"sync"
 	"iter"
 	"sync/atomic"
 	"time"
@@ -199,7 +200,14 @@ func (w *Wallet) Close() error { return w.runOnOwnHost("Close", w.host.Close) }
 // fractured coins, and follows a replaced fleet.toml. It returns early with [ErrClosed]
 // or [ErrStorage], and with [ErrInvalidRequest] if another call is running.
 func (w *Wallet) Run(ctx context.Context) error {
-	return w.runOnOwnHost("Run", func() error { return w.host.Run(ctx) })
+	return w.runOnOwnHost("Run", func() error {
+		var background sync.WaitGroup
+		defer background.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		background.Go(func() { w.learnUnitWhileEmpty(ctx) })
+		return w.host.Run(ctx)
+	})
 }
 
 // Fleet returns the wallet's fleet. The caller must not modify it.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -16,10 +17,12 @@ import (
 
 const maxWebhookSize = 1 << 20
 
-// books is the shop's record of its accounts. It learns everything from webhooks, and never asks the host.
+// books is the shop's record of its accounts. It learns everything from webhooks, and asks the host only after a gap.
 // A real shop keeps it in a database, and applies each request in one transaction.
 type books struct {
 	verifier *standardwebhooks.Webhook
+	// hasOperation reports whether the host's history has an operation.
+	hasOperation func(context.Context, operationKey) (bool, error)
 
 	mutex sync.Mutex
 	// cursor is the last of the events that were applied, all of which isApplied has.
@@ -38,11 +41,11 @@ type operationKey struct {
 	id      wallet.OperationID
 }
 
-func newBooks(secret string) (*books, error) {
+func newBooks(secret string, hasOperation func(context.Context, operationKey) (bool, error)) (*books, error) {
 	verifier, err := standardwebhooks.NewWebhook(secret)
 	return &books{
 		verifier: verifier, isApplied: map[wallet.EventCursor]bool{}, operations: map[operationKey]wallet.Operation{},
-		changed: make(chan struct{}),
+		hasOperation: hasOperation, changed: make(chan struct{}),
 	}, err
 }
 
@@ -54,14 +57,22 @@ func (b *books) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 		http.Error(response, "the request is not a signed webhook", http.StatusBadRequest)
 		return
 	}
-	b.applyPage(message.Data)
+	if err := b.applyPage(request.Context(), message.Data); err != nil {
+		http.Error(response, "the history is unavailable", http.StatusServiceUnavailable)
+	}
 }
 
-func (b *books) applyPage(page wallet.EventPage) {
+func (b *books) applyPage(ctx context.Context, page wallet.EventPage) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isApplied[page.Next] {
-		return // The request is a repeat.
+		return nil // The request is a repeat.
+	}
+	isGap := func(event wallet.LogEvent) bool { return event.Type == wallet.LogGapOpened }
+	if page.After != b.cursor || slices.ContainsFunc(page.Events, isGap) {
+		if err := b.dropForgottenOperations(ctx); err != nil {
+			return err
+		}
 	}
 	if page.After != b.cursor {
 		b.auditReason = fmt.Sprintf("the events after %s follow those up to %s", page.After, b.cursor)
@@ -81,6 +92,20 @@ func (b *books) applyPage(page wallet.EventPage) {
 	b.cursor = page.Next
 	close(b.changed)
 	b.changed = make(chan struct{})
+	return nil
+}
+
+// dropForgottenOperations removes the operations that the history lacks. Those of the kinds restore and spent
+// carry their net effect, which the balances would otherwise count twice.
+func (b *books) dropForgottenOperations(ctx context.Context) error {
+	for key := range b.operations {
+		if isKnown, err := b.hasOperation(ctx, key); err != nil {
+			return err
+		} else if !isKnown {
+			delete(b.operations, key)
+		}
+	}
+	return nil
 }
 
 // statement is the books' summary at one event.

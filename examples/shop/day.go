@@ -43,7 +43,7 @@ func runDay(ctx context.Context, o options, output io.Writer) (err error) {
 	}
 	defer os.RemoveAll(d.directory)
 	secret := "whsec_" + base64.StdEncoding.EncodeToString([]byte(rand.Text()))
-	d.books, err = newBooks(secret)
+	d.books, err = newBooks(secret, d.hasOperation)
 	if err != nil {
 		return err
 	}
@@ -69,6 +69,15 @@ func (d *day) receiveWebhook(response http.ResponseWriter, request *http.Request
 	} else {
 		d.books.ServeHTTP(response, request)
 	}
+}
+
+func (d *day) hasOperation(ctx context.Context, key operationKey) (bool, error) {
+	path := fmt.Sprintf("/wallets/%s/v1/history/%d", key.account, key.id)
+	err := d.administrator.call(ctx, request{method: http.MethodGet, path: path}, new(any))
+	if refused, isRefused := errors.AsType[*refusal](err); isRefused && refused.Code == "not_found" {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func (d *day) post(ctx context.Context, path string, body, result any) error {

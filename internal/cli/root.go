@@ -60,7 +60,7 @@ func Execute(ctx context.Context, root *cobra.Command, arguments []string) ExitC
 	if err == nil {
 		return ExitOK
 	}
-	err = redactError(err, arguments)
+	err = redactError(err, command.Flags(), arguments)
 	if !hasStarted {
 		err = WithExitCode(ExitUsage, fmt.Errorf("%w; see '%s --help'", err, command.CommandPath()))
 	}

@@ -15,6 +15,7 @@ func TestErrorQuotesNoSecretArgument(t *testing.T) {
 		command := &cobra.Command{Use: "open", Args: cobra.NoArgs}
 		command.Flags().Int("id", 0, "")
 		path := command.Flags().String("path", "", "")
+		command.Flags().StringVar(path, "passphrase-file", "", "")
 		command.RunE = func(*cobra.Command, []string) error { _, err := os.Stat(*path); return err }
 		var output bytes.Buffer
 		root := NewRootCommand(command)
@@ -29,6 +30,11 @@ func TestErrorQuotesNoSecretArgument(t *testing.T) {
 			if code, output := execute(arguments...); code == ExitOK || strings.Contains(output, secret) || !strings.Contains(output, "pass a file") {
 				t.Errorf("%q: exit code %d and error %q, expected a failure without the secret", arguments, code, output)
 			}
+		}
+	}
+	for _, text := range []string{"correct horse", "correct/horse", strings.Repeat("correct", 100)} {
+		if code, output := execute("--passphrase-file", text); code == ExitOK || strings.Contains(output, "correct") || !strings.Contains(output, "--passphrase-file") {
+			t.Errorf("exit code %d and error %q, expected a failure that names the flag, and not its value", code, output)
 		}
 	}
 	if _, output := execute("--path", "lodestone-server-07:7400"); !strings.Contains(output, "lodestone-server-07:7400") {

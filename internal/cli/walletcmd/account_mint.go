@@ -36,8 +36,7 @@ func runAccountMint(command *cobra.Command, arguments []string) (err error) {
 	return useHostCaller(command, id, arguments[0], func(caller hostCaller, unit fleet.Unit, amount int) (err error) {
 		request.Amount = amount
 		if command.Flags().Changed(denominationFlag) {
-			request.Denomination, err = parseUnitAmount(command, unit, "--"+denominationFlag,
-				getString(command, denominationFlag))
+			request.Denomination, err = parseUnitAmount(unit, "--"+denominationFlag, getString(command, denominationFlag))
 		}
 		if err == nil {
 			question := fmt.Sprintf("Create %s in account %.64q? A coin cannot be destroyed.",

@@ -43,7 +43,7 @@ func useHostCaller(command *cobra.Command, accountID, amountText string, use fun
 		if err != nil {
 			return err
 		}
-		amount, err := parseUnitAmount(command, unit, "AMOUNT", amountText)
+		amount, err := parseUnitAmount(unit, "AMOUNT", amountText)
 		if err != nil {
 			return err
 		}
@@ -54,7 +54,9 @@ func useHostCaller(command *cobra.Command, accountID, amountText string, use fun
 	}
 	return useOpened(command, wallet.OpenHost, func(host *wallet.Host, _ string) error {
 		if account, err := host.Wallet(accountID); err == nil { // The request reports a missing or closed account.
-			learnUnit(command, account, amountText)
+			if err := learnUnit(command, account, amountText); err != nil {
+				return fmt.Errorf("AMOUNT: %w", err)
+			}
 		}
 		return run(openedHost{host})
 	})

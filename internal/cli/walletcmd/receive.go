@@ -114,7 +114,10 @@ func runWithPayment(run func(command *cobra.Command, w *wallet.Wallet, payment *
 			if err := payment.CheckAmount(required); err != nil {
 				return err
 			}
-			return run(command, w, payment)
+			if err := run(command, w, payment); err != nil {
+				return err
+			}
+			return recheckPrice(command, w)
 		})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"image"
+	"math"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -11,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/lodestone/internal/cli"
-	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/walletapi"
 	"example.com/lodestone/wallet"
 )
@@ -116,17 +116,34 @@ func confirmSend(command *cobra.Command, w *wallet.Wallet, request wallet.SendRe
 		}
 		destination = path
 	}
-	unit, amount, overpayment := w.Fleet().GetUnit(), request.Amount, ""
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Coins))) {
-		value, _ := w.Fleet().GetValueTable().FindValue(coin.ID(id))
-		amount += value.GetAmount()
+	coinAmount, err := sumCoinValues(w, request.Coins)
+	if err != nil {
+		return err
 	}
+	unit, amount, overpayment := w.Fleet().GetUnit(), request.Amount+coinAmount, ""
 	if request.MaxAmount > amount {
 		overpayment = fmt.Sprintf(" Without exact coins it is up to %s, and change depends on the payee.",
 			unit.FormatAmount(request.MaxAmount))
 	}
 	return cli.Confirm(command, fmt.Sprintf("Write a payment of %s to %s? Whoever has it can take them.%s",
 		unit.FormatAmount(amount), destination, overpayment))
+}
+
+// sumCoinValues adds the stored values of ids, which hold even under an older fleet file. A missing coin counts as 1.
+func sumCoinValues(w *wallet.Wallet, ids []wallet.CoinID) (int, error) {
+	if len(ids) == 0 {
+		return 0, nil
+	}
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	limit := int(min(ids[len(ids)-1]-ids[0], math.MaxInt32-1)) + 1
+	page, err := w.Coins(wallet.CoinQuery{From: ids[0], Limit: limit})
+	amount := len(ids)
+	for _, held := range page.Coins {
+		if _, isListed := slices.BinarySearch(ids, held.ID); isListed {
+			amount += max(held.Value, 1) - 1
+		}
+	}
+	return amount, err
 }
 
 type paymentOutput struct {
