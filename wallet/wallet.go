@@ -17,8 +17,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"sync"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
