@@ -52,6 +52,10 @@ func convertAmountError(err error, unit fleet.Unit) error {
 	if change, ok := errors.AsType[*operation.ChangeError](err); ok {
 		return describedError{change.Describe(unit.FormatAmount(change.Amount)), ErrNoChange}
 	}
+	if count, ok := errors.AsType[*client.CoinCountError](err); ok {
+		return fmt.Errorf("%w: %w; nothing was sent; a maximum of %s would allow fewer coins", ErrTooLarge, err,
+			unit.FormatAmount(limitAmount(count.LowestAmount)))
+	}
 	switch {
 	case errors.Is(err, client.ErrTooManyCoins):
 		return fmt.Errorf("%w: %w; nothing was sent", ErrTooLarge, err)

@@ -30,6 +30,9 @@ const (
 // stores each batch's bounds first, so after a crash or a failover the next call repeats exactly that batch.
 // The first call starts at the oldest event. No other call waits for consume.
 //
+// After an error that wraps [ErrTooLarge], it passes the same events in batches of half the size,
+// and keeps that size until it has no backlog.
+//
 // The After of a batch is the Next of the previous one, unless the directory was restored,
 // or events have reached [EventRetention] before their delivery.
 func (l EventLog) Deliver(ctx context.Context, consume func(context.Context, EventPage) error) error {
@@ -37,7 +40,7 @@ func (l EventLog) Deliver(ctx context.Context, consume func(context.Context, Eve
 		return fmt.Errorf("%w: Deliver is already running", ErrInvalidRequest)
 	}
 	defer l.host.isDelivering.Store(false)
-	d := delivery{log: l, progress: l.host.database.GetDelivery()}
+	d := delivery{log: l, progress: l.host.database.GetDelivery(), maxEventCount: MaxEventBatchSize}
 	for delay := minDeliveryDelay; ctx.Err() == nil; {
 		err := d.deliverBatch(ctx, consume)
 		switch {
@@ -73,6 +76,10 @@ type delivery struct {
 	log EventLog
 	// progress is ahead of the stored one by an acknowledgement, which the bounds of the next batch carry.
 	progress walletstore.Delivery
+	// maxEventCount bounds a batch. splitEnd is the end of the last batch that was too large. No later
+	// batch spans it, so a consumer that had stored that one after all gets only whole repeats.
+	maxEventCount int
+	splitEnd      EventCursor
 }
 
 // deliverBatch passes the batch in flight, or else a new one, to consume.
@@ -81,16 +88,24 @@ func (d *delivery) deliverBatch(ctx context.Context, consume func(context.Contex
 	if err != nil || len(page.Events) == 0 {
 		return err
 	}
-	isBehind := page.truncate() || len(page.Events) == MaxEventBatchSize
+	isBehind := page.truncate() || len(page.Events) == d.maxEventCount
 	d.progress = walletstore.Delivery{Acknowledged: page.After, BatchEnd: page.Next}
 	if err := d.storeProgress(isBehind); err != nil {
 		return err
 	}
-	if err := consume(ctx, page); err != nil {
+	if err := consume(ctx, page); errors.Is(err, ErrTooLarge) && len(page.Events) > 1 {
+		slog.Warn("events were not delivered, and will be retried in smaller batches", "error", err)
+		if d.splitEnd.CountEventsSince(page.Next) == 0 {
+			d.splitEnd = page.Next
+		}
+		d.maxEventCount = len(page.Events) / 2
+		return nil
+	} else if err != nil {
 		return err
 	}
 	d.progress.Acknowledged = page.Next
 	if d.log.GetLastCursor() == page.Next || ctx.Err() != nil {
+		d.maxEventCount = MaxEventBatchSize
 		return d.storeProgress(false)
 	}
 	return nil
@@ -121,9 +136,11 @@ func (d *delivery) storeProgress(isUrgent bool) error {
 
 // readBatch returns an empty page if no event has come for a while.
 func (d *delivery) readBatch(ctx context.Context) (EventPage, error) {
-	query := EventQuery{After: &d.progress.Acknowledged, Limit: MaxEventBatchSize, Wait: time.Hour}
-	if count := d.progress.BatchEnd.CountEventsSince(d.progress.Acknowledged); count > 0 {
-		query.Limit = int(count)
+	query := EventQuery{After: &d.progress.Acknowledged, Limit: d.maxEventCount, Wait: time.Hour}
+	for _, end := range []EventCursor{d.progress.BatchEnd, d.splitEnd} {
+		if count := end.CountEventsSince(d.progress.Acknowledged); count > 0 {
+			query.Limit = min(query.Limit, int(count))
+		}
 	}
 	page, err := d.log.Read(ctx, query)
 	if !errors.Is(err, ErrEventCursorExpired) {
@@ -132,5 +149,5 @@ func (d *delivery) readBatch(ctx context.Context) (EventPage, error) {
 	if d.progress != (walletstore.Delivery{}) {
 		slog.Error("events have expired before their delivery, which continues at the oldest one", "error", err)
 	}
-	return d.log.Read(ctx, EventQuery{Limit: MaxEventBatchSize})
+	return d.log.Read(ctx, EventQuery{Limit: d.maxEventCount})
 }

@@ -218,3 +218,30 @@ func TestDeliveryContinuesAfterExpiredEventsAndShowsTheBreak(t *testing.T) {
 	requireEqual(t, "cursor before the batch", page.After, expired)
 	requireEqual(t, "batch", formatEvents(page.Events), "new:wallet.created")
 }
+
+func TestDeliverySplitsABatchThatIsTooLargeWithinItsBounds(t *testing.T) {
+	host := createFundedHost(t, createDirectory(), 1, "alice")
+	alice := must(host.Wallet("alice"))
+	requireError(t, alice.AddEvents(9, "before-", 1), nil)
+	attempts, results, stop := startDelivery(t, host.EventLog())
+	defer stop()
+	refused := <-attempts
+	requireError(t, alice.AddEvents(5, "after-", 1), nil)
+	cursor, hasReachedEnd := refused.After, false
+	for page := refused; cursor != host.EventLog().GetLastCursor(); {
+		requireEqual(t, "start of the batch", page.After, cursor)
+		if len(page.Events) > 3 {
+			results <- fmt.Errorf("the status is 413: %w", wallet.ErrTooLarge)
+			next := <-attempts
+			requireEqual(t, "size after a refusal", len(next.Events), len(page.Events)/2)
+			page = next
+			continue
+		}
+		results <- nil
+		cursor, hasReachedEnd = page.Next, hasReachedEnd || page.Next == refused.Next
+		if cursor != host.EventLog().GetLastCursor() {
+			page = <-attempts
+		}
+	}
+	requireEqual(t, "a batch ends where the refused one did", hasReachedEnd, true)
+}

@@ -19,8 +19,18 @@ func (w *Wallet) RestoreErr() error {
 	if !w.client.IsRestoring() {
 		return nil
 	}
-	return fmt.Errorf("%w, so the wallet may lack coins or list spent ones", ErrRestoreUnfinished)
+	return errIncompleteCoins
 }
+
+// RestoreErr is [Wallet.RestoreErr]. It returns nil if damage hides the answer.
+func (w *DamagedWallet) RestoreErr() error {
+	if isRestoring, _ := w.database.IsRestoring(); !isRestoring {
+		return nil
+	}
+	return errIncompleteCoins
+}
+
+var errIncompleteCoins = fmt.Errorf("%w, so the wallet may lack coins or list spent ones", ErrRestoreUnfinished)
 
 // addRestoreState returns err, which is about a missing coin, with the note that an unfinished restore may be its cause.
 func (w *Wallet) addRestoreState(err error) error {

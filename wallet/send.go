@@ -107,8 +107,9 @@ func (w *Wallet) checkSend(request *SendRequest) (int, error) {
 	case amount != 0 && coinCount > 0:
 		return 0, fmt.Errorf("%w: both count and coins are set, expected one of them", ErrInvalidRequest)
 	case request.MaxAmount != 0 && (coinCount > 0 || request.MaxAmount < amount):
-		return 0, fmt.Errorf("%w: the maximum amount is %d, expected at least the amount %d, and no named coins",
-			ErrInvalidRequest, request.MaxAmount, amount)
+		unit := w.Fleet().GetUnit()
+		return 0, fmt.Errorf("%w: the maximum amount is %s, expected at least the amount %s, and no named coins",
+			ErrInvalidRequest, unit.FormatAmount(request.MaxAmount), unit.FormatAmount(amount))
 	case request.MaxCoins < 0:
 		return 0, fmt.Errorf("%w: the maximum of coins is %d, expected at least 1", ErrInvalidRequest, request.MaxCoins)
 	case request.MaxCoins > 0 && coinCount > request.MaxCoins:

@@ -11,10 +11,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -29,6 +31,13 @@ const (
 	Timeout = 30 * time.Second
 	// maxResponseSize is the most bytes of a response that are read, so that its connection can be reused.
 	maxResponseSize = 64 << 10
+	// pingTimeout is how long an HTTP/2 connection may be silent before a ping, and then before it is closed.
+	pingTimeout = 10 * time.Second
+	// idleTimeout closes a connection that no request uses.
+	idleTimeout = 90 * time.Second
+	// maxSlowAttempts is how many attempts in a row a receiver gets to process one page in time.
+	// One that had stored the page would have answered a repeat at once.
+	maxSlowAttempts = 3
 )
 
 // Message is the body of a request.
@@ -43,6 +52,8 @@ type Message struct {
 type Sender struct {
 	url, secretPath string
 	client          http.Client
+	// slowAttemptCount counts the attempts in a row that the receiver got, and did not answer in time.
+	slowAttemptCount atomic.Int32
 }
 
 // NewSender returns a Sender to rawURL, which signs with the secrets in the file secretPath; see [LoadOrCreateSecrets].
@@ -57,7 +68,13 @@ func NewSender(rawURL, secretPath string) (*Sender, error) {
 	}
 	// A redirect would pass the events to a URL that the operator has not named.
 	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Sender{rawURL, secretPath, http.Client{Timeout: Timeout, CheckRedirect: refuseRedirect}}, nil
+	// A timeout ends only its HTTP/2 stream, so without pings every retry would use the same dead connection.
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, IdleConnTimeout: idleTimeout, TLSHandshakeTimeout: Timeout,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+	}
+	client := http.Client{Transport: transport, Timeout: Timeout, CheckRedirect: refuseRedirect}
+	return &Sender{url: rawURL, secretPath: secretPath, client: client}, nil
 }
 
 // CheckURL returns the error of [NewSender] for rawURL, or nil.
@@ -80,24 +97,40 @@ func CheckURL(rawURL string) error {
 
 // Send makes one attempt to post page, which has at least one event, and returns nil after a 2xx status.
 // The same page always gets the same webhook-id. It reads the secrets again, so a replaced file takes effect at once.
+// The error wraps [wallet.ErrTooLarge] after the status 413, and after three timeouts of the receiver in a row.
 func (s *Sender) Send(ctx context.Context, page wallet.EventPage) error {
-	request, err := s.buildRequest(ctx, page)
+	var isWritten atomic.Bool
+	trace := httptrace.ClientTrace{WroteRequest: func(info httptrace.WroteRequestInfo) { isWritten.Store(info.Err == nil) }}
+	request, err := s.buildRequest(httptrace.WithClientTrace(ctx, &trace), page)
 	if err != nil {
 		return fmt.Errorf("sign the webhook: %w", err)
 	}
+	status, err := s.postRequest(request)
+	isSlow := status == http.StatusGatewayTimeout || isWritten.Load() && errors.Is(err, context.DeadlineExceeded)
+	if isSlow && s.slowAttemptCount.Add(1) < maxSlowAttempts {
+		return err
+	}
+	if s.slowAttemptCount.Store(0); isSlow || status == http.StatusRequestEntityTooLarge {
+		return fmt.Errorf("%w for the receiver: %d events: %w", wallet.ErrTooLarge, len(page.Events), err)
+	}
+	return err
+}
+
+// postRequest returns the status, or 0 without a response, and an error unless it is 2xx.
+func (s *Sender) postRequest(request *http.Request) (status int, err error) {
 	response, err := s.client.Do(request)
 	if urlErr, hasURL := errors.AsType[*url.Error](err); hasURL {
 		err = urlErr.Err // The path or query may hold a secret of the receiver.
 	}
 	if err != nil {
-		return fmt.Errorf("post the webhook: %w", err)
+		return 0, fmt.Errorf("post the webhook: %w", err)
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseSize) // The status is the answer.
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("post the webhook: the status is %d, expected 2xx", response.StatusCode)
+		err = fmt.Errorf("post the webhook: the status is %d, expected 2xx", response.StatusCode)
 	}
-	return nil
+	return response.StatusCode, err
 }
 
 func (s *Sender) buildRequest(ctx context.Context, page wallet.EventPage) (*http.Request, error) {

@@ -9,9 +9,10 @@ import (
 
 // The types of values and selections. Package ledger documents them.
 type (
-	Amounts      = ledger.Amounts
-	Order        = ledger.Order
-	InexactError = ledger.InexactError
+	Amounts        = ledger.Amounts
+	Order          = ledger.Order
+	InexactError   = ledger.InexactError
+	CoinCountError = ledger.CoinCountError
 )
 
 // Errors of a selection by amount.

@@ -64,7 +64,9 @@ func writeBackup(command *cobra.Command, output io.Writer, options wallet.Backup
 		return writeBackup(command.Context(), output, options)
 	}
 	if options.SkipDamaged && !isHost(command) {
-		err = useOpened(command, wallet.OpenDamaged, func(w *wallet.DamagedWallet, passphrase string) error { return write(w.WriteBackup, passphrase) })
+		err = useOpened(command, wallet.OpenDamaged, func(w *wallet.DamagedWallet, passphrase string) error {
+			return reportUnfinishedRestore(command, w, write(w.WriteBackup, passphrase))
+		})
 	} else {
 		err = useWalletOrHost(command, func(opened walletOrHost, passphrase string) error { return write(opened.WriteBackup, passphrase) })
 	}

@@ -61,8 +61,10 @@ func changeAndPrintGap(command *cobra.Command, isMoved bool, change func(gapOwne
 				fmt.Fprintf(text, "Wallets with an open gap: %d\n", gap.OpenCount)
 			})
 		}
-		gap := opened.(*wallet.Wallet).Gap()
-		return cli.PrintResult(command, gap, func(text *bytes.Buffer) { writeGap(text, gap) })
+		w := opened.(*wallet.Wallet)
+		gap := w.Gap()
+		return reportUnfinishedRestore(command, w,
+			cli.PrintResult(command, gap, func(text *bytes.Buffer) { writeGap(text, gap) }))
 	})
 }
 

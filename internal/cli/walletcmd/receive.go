@@ -112,6 +112,10 @@ func runWithPayment(run func(command *cobra.Command, w *wallet.Wallet, payment *
 				return err
 			}
 			if err := payment.CheckAmount(required); err != nil {
+				if unit := w.Fleet().GetUnit(); unit.Decimals > 0 {
+					return fmt.Errorf("%w: the payment is worth %s, expected %s; no coin was taken", wallet.ErrWrongAmount,
+						unit.FormatAmount(payment.Amount()), unit.FormatAmount(required))
+				}
 				return err
 			}
 			if err := run(command, w, payment); err != nil {

@@ -16,7 +16,7 @@ import (
 var contentCommands = []string{"balance", "list", "history", "check", "repair", "export-watch-only"}
 
 // reportUnfinishedRestore returns the error of a command that ended with err, and tells the user if w's restore is unfinished.
-func reportUnfinishedRestore(command *cobra.Command, w *wallet.Wallet, err error) error {
+func reportUnfinishedRestore(command *cobra.Command, w interface{ RestoreErr() error }, err error) error {
 	unfinished := w.RestoreErr()
 	if unfinished == nil {
 		return err

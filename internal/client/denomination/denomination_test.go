@@ -26,7 +26,7 @@ func listFewestCoins(stocks []Stock) []int {
 
 func TestSelectionHasTheLowestSumAndThenTheFewestCoins(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for range 300 {
+	for range 900 {
 		var stocks []Stock
 		for _, value := range slices.Backward(series) {
 			if random.IntN(3) > 0 {
@@ -36,8 +36,9 @@ func TestSelectionHasTheLowestSumAndThenTheFewestCoins(t *testing.T) {
 		fewest := listFewestCoins(stocks)
 		for range 100 {
 			amount := 1 + random.IntN(len(fewest))
-			selected := SelectCoins(stocks, amount)
-			offset := slices.IndexFunc(fewest[amount:], func(count int) bool { return count >= 0 })
+			maxCoins := random.IntN([]int{1, 7, 100}[random.IntN(3)])
+			selected := SelectCoins(stocks, amount, maxCoins)
+			offset := slices.IndexFunc(fewest[amount:], func(count int) bool { return count >= 0 && (maxCoins == 0 || count <= maxCoins) })
 			if offset < 0 && selected == nil {
 				continue
 			}
@@ -70,8 +71,11 @@ func TestSearchOfAllDenominationsStaysSmall(t *testing.T) {
 		stocks = append(stocks, Stock{5 * power, 1}, Stock{2 * power, 1}, Stock{power, 1})
 	}
 	stocks = append(stocks, Stock{2, 1 << 30})
-	allocationCount := testing.AllocsPerRun(1, func() { SelectCoins(stocks, 1_999_999_999) })
-	if allocationCount > 100 {
-		t.Errorf("the search made %v allocations, expected at most 100", allocationCount)
+	for _, maxCoins := range []int{0, 5, 100_000} {
+		for _, amount := range []int{888_888_881, 1_999_999_999} {
+			if count := testing.AllocsPerRun(1, func() { SelectCoins(stocks, amount, maxCoins) }); count > 100 {
+				t.Errorf("the search for %d in %d coins made %v allocations, expected at most 100", amount, maxCoins, count)
+			}
+		}
 	}
 }

@@ -2,7 +2,11 @@
 // of 10, which makes an exact search take time in proportion to the number of values, and not of coins.
 package denomination
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 // Stock is a number of coins of one value.
 type Stock struct{ Value, Count int }
@@ -24,35 +28,42 @@ func CountCoins(stocks []Stock) (count int) {
 }
 
 // SelectCoins returns the part of stocks, which descend by value, with the lowest sum of at least amount, and of those
-// the one with the fewest coins. It has an element for each of stocks, or is nil if they are worth less than amount.
-func SelectCoins(stocks []Stock, amount int) []Stock {
+// the one with the fewest coins. Unless maxCoins is 0, it considers only parts of at most that many coins.
+// The result has an element for each of stocks, or is nil if no such part exists.
+func SelectCoins(stocks []Stock, amount, maxCoins int) []Stock {
 	s := search{stocks: stocks, tailAmounts: make([]int64, len(stocks)+1), plans: map[subproblem]plan{}}
 	for index, stock := range slices.Backward(stocks) {
 		s.tailAmounts[index] = s.tailAmounts[index+1] + int64(stock.Value)*int64(stock.Count)
 	}
-	remainder := int64(amount)
-	if remainder > s.tailAmounts[0] {
+	problem := subproblem{amount: int64(amount), maxCoins: cmp.Or(int64(maxCoins), noCoinLimit)}
+	if !s.findPlan(problem).isFeasible {
 		return nil
 	}
 	selected := slices.Clone(stocks)
-	for index, stock := range stocks {
-		count := s.findPlan(subproblem{index, remainder}).firstCount
-		selected[index].Count, remainder = int(count), remainder-count*int64(stock.Value)
+	for index := range stocks {
+		count := s.findPlan(problem).firstCount
+		selected[index].Count, problem = int(count), s.takeCoins(problem, count)
 	}
 	return selected
 }
 
-// subproblem is an amount to pay from the stocks from index on, which are worth at least that.
+const noCoinLimit = math.MaxInt64
+
+// subproblem is an amount to pay with at most maxCoins coins from the stocks from index on.
 type subproblem struct {
-	index  int
-	amount int64
+	index            int
+	amount, maxCoins int64
 }
 
 // plan is the best solution of a subproblem. firstCount is its number of coins of the first stock.
-type plan struct{ overpayment, coinCount, firstCount int64 }
+type plan struct {
+	isFeasible                         bool
+	overpayment, coinCount, firstCount int64
+}
 
 func (p plan) isBetter(other plan) bool {
-	return p.overpayment < other.overpayment || p.overpayment == other.overpayment && p.coinCount < other.coinCount
+	return p.isFeasible && (!other.isFeasible || p.overpayment < other.overpayment ||
+		p.overpayment == other.overpayment && p.coinCount < other.coinCount)
 }
 
 type search struct {
@@ -67,28 +78,38 @@ type search struct {
 // starts with 5, they include some that are worth exactly one.
 func (s *search) findPlan(problem subproblem) plan {
 	if problem.amount <= 0 {
-		return plan{overpayment: -problem.amount}
+		return plan{isFeasible: true, overpayment: -problem.amount}
+	}
+	if problem.amount > s.tailAmounts[problem.index] {
+		return plan{}
 	}
 	best, isSolved := s.plans[problem]
-	if isSolved {
+	value, available := int64(s.stocks[problem.index].Value), int64(s.stocks[problem.index].Count)
+	if isSolved || problem.amount/value > problem.maxCoins {
 		return best
 	}
-	value, available := int64(s.stocks[problem.index].Value), int64(s.stocks[problem.index].Count)
 	fitting := min(problem.amount/value, available)
 	for _, count := range [...]int64{fitting, fitting + 1, fitting - 1} {
-		remainder := problem.amount - count*value
-		isDominated := count < fitting && remainder >= 2*value && !startsWithFive(value)
-		if count < 0 || count > available || remainder > s.tailAmounts[problem.index+1] || isDominated {
+		isDominated := count < fitting && problem.amount-count*value >= 2*value && !startsWithFive(value)
+		if count < 0 || count > min(available, problem.maxCoins) || isDominated {
 			continue
 		}
-		rest := s.findPlan(subproblem{problem.index + 1, remainder})
-		candidate := plan{rest.overpayment, rest.coinCount + count, count}
-		if !isSolved || candidate.isBetter(best) {
-			best, isSolved = candidate, true
+		rest := s.findPlan(s.takeCoins(problem, count))
+		if candidate := (plan{rest.isFeasible, rest.overpayment, rest.coinCount + count, count}); candidate.isBetter(best) {
+			best = candidate
 		}
 	}
 	s.plans[problem] = best
 	return best
+}
+
+// takeCoins returns what is left of problem after count coins of its first stock.
+func (s *search) takeCoins(problem subproblem, count int64) subproblem {
+	rest := subproblem{problem.index + 1, problem.amount - count*int64(s.stocks[problem.index].Value), problem.maxCoins}
+	if rest.maxCoins != noCoinLimit {
+		rest.maxCoins -= count
+	}
+	return rest
 }
 
 func startsWithFive(value int64) bool {

@@ -107,15 +107,21 @@ func (o *Order) checkCoinCount(count int) error {
 // planSelection returns the number of coins of each value for order.
 func (l *Ledger) planSelection(order Order) ([]denomination.Stock, error) {
 	stocks, undecidedAmount := l.listStocks(order.Incoming)
-	selected := denomination.SelectCoins(stocks, order.Amount)
-	total, amounts := denomination.SumAmount(selected), l.values.amounts
-	shortfall := int64(order.Amount) - denomination.SumAmount(stocks)
-	switch {
-	//safeguard:replace send-overpays-up-to-maximum total <= int64(max(order.Amount, order.MaxAmount)) => true
-	case selected != nil && total <= int64(max(order.Amount, order.MaxAmount)):
-		if err := order.checkCoinCount(denomination.CountCoins(selected)); err != nil {
-			return nil, err
+	selected := denomination.SelectCoins(stocks, order.Amount, 0)
+	maxAmount, amounts := int64(max(order.Amount, order.MaxAmount)), l.values.amounts
+	if countErr := order.checkCoinCount(denomination.CountCoins(selected)); countErr != nil {
+		isPayable := denomination.SumAmount(selected) <= maxAmount
+		selected = denomination.SelectCoins(stocks, order.Amount, order.MaxCoins)
+		if selected == nil {
+			return nil, countErr
+		} else if lowestAmount := denomination.SumAmount(selected); isPayable && lowestAmount > maxAmount {
+			return nil, &CoinCountError{countErr, lowestAmount}
 		}
+	}
+	total, shortfall := denomination.SumAmount(selected), int64(order.Amount)-denomination.SumAmount(stocks)
+	switch {
+	//safeguard:replace send-overpays-up-to-maximum total <= maxAmount => true
+	case selected != nil && total <= maxAmount:
 		return selected, nil
 	case selected != nil:
 		return nil, &InexactError{Amount: order.Amount, LowestAmount: total}
@@ -176,3 +182,12 @@ func (e *InexactError) Error() string {
 
 // Unwrap returns ErrNoExactCoins.
 func (*InexactError) Unwrap() error { return ErrNoExactCoins }
+
+// CoinCountError is ErrTooManyCoins with the lowest amount above the requested one that takes few enough coins.
+type CoinCountError struct {
+	error
+	LowestAmount int64
+}
+
+// Unwrap returns an error that wraps ErrTooManyCoins.
+func (e *CoinCountError) Unwrap() error { return e.error }

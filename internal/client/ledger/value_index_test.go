@@ -102,7 +102,7 @@ func TestSelectionOverpaysOnlyUpToItsMaximum(t *testing.T) {
 	l := buildValuedLedger(4, func(id coin.ID) coin.Value { return []coin.Value{5, 2, 2, 2}[id] })
 	for order, expected := range map[[3]int]error{
 		{6, 0, 0}: nil, {3, 4, 0}: nil, {3, 0, 0}: ErrNoExactCoins, {10, 10, 0}: ErrNoExactCoins,
-		{6, 7, 2}: ErrTooManyCoins, {12, 20, 0}: ErrInsufficientCoins,
+		{6, 6, 2}: ErrTooManyCoins, {6, 7, 2}: nil, {8, 20, 2}: ErrTooManyCoins, {12, 20, 0}: ErrInsufficientCoins,
 	} {
 		_, err := l.SelectAmount(Order{Amount: order[0], MaxAmount: order[1], MaxCoins: order[2]})
 		if !errors.Is(err, expected) {

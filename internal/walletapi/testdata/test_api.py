@@ -105,7 +105,7 @@ class ApiTest(unittest.TestCase):
         run_lodestone("fleet", "init", "--dir", fleet, "--unit", "USD", "--decimals", "2", "--denominations", "0.50")
         self.addCleanup(run_lodestone, "fleet", "down", "--dir", fleet)
         run_lodestone("fleet", "up", "--dir", fleet)
-        payer, payee = self.start_daemon(210, fleet=fleet), self.start_daemon(10, fleet=fleet)
+        payer, payee = self.start_daemon("2.10", fleet=fleet), self.start_daemon("0.10", fleet=fleet)
         refusal = self.require_error(payer.post("/v1/send", {"amount": 45}), 409, "no_exact_coins")
         sent = self.require_success(
             payer.post("/v1/send", {"amount": 45, "max_amount": refusal["lowest_amount"], "qr": True}))
