@@ -109,7 +109,7 @@ func (d commandDriver) attemptRequest(r *request, f fault) (result wallet.Transf
 		arguments = append(arguments, "--idempotency-key", r.key)
 	}
 	if r.price != 0 {
-		arguments = append(arguments, "--amount", fmt.Sprint(r.price))
+		arguments = append(arguments, "--amount", fmt.Sprintf("%d.%02d", r.price/100, r.price%100))
 	}
 	var stdout, stderr bytes.Buffer
 	command := exec.Command(os.Args[0], append(arguments, "--json", "--dir", d.directory, "--timeout", (f.getTimeout()/4).String())...)
