@@ -7,7 +7,8 @@ import (
 )
 
 // completeHeaderPrefix starts the tag of the first record of a commit log that has the tags of every commit.
-const completeHeaderPrefix = "c2"
+// Its version rises when commits get a new kind of tag, so that [File.BackfillTags] adds those to an earlier log.
+const completeHeaderPrefix = "c3"
 
 // incompleteHeaderTag is the tag of the first record of any other commit log.
 var incompleteHeaderTag = Tag([]byte("lodestone c1"))

@@ -47,7 +47,7 @@
 //
 // A second file, with .commits appended to the name, reveals an older copy of the whole database. Its records have a
 // commit count 8, a tag 12, and a checksum 4 of the file ID and those fields. The first has the last commit's count. Its
-// tag is "c2", the record count 4 and the Unix time in ms 6, or "lodestone c1" if the log may lack tags. The others, by
+// tag is "c3", the record count 4 and the Unix time in ms 6. With any other, the log may lack tags. The others, by
 // ascending count, have the tags of [Transaction.AddTag] and [File.BackfillTags]. The log is written after a commit and
 // never synced, so it can only lag. A record that fails its checksum is ignored.
 package treefile

@@ -9,7 +9,7 @@ type BackupHead struct {
 	LastIDs map[string]uint64
 	// LostKeys is for [Database.RefuseKeys].
 	LostKeys []treefile.Tag
-	// StoredKeys holds the tags of the keys of the sends and mints of each wallet, by name.
+	// StoredKeys holds the tags of the keys of each wallet, by name.
 	StoredKeys map[string][]treefile.Tag
 }
 
@@ -25,9 +25,7 @@ func (b *Backup) ReadHead() (BackupHead, error) {
 			head.LastIDs[wallet.Name] = 0
 		case item.operation != nil && len(item.operation.Coins) > 0:
 			head.LastIDs[wallet.Name] = item.operation.ID
-			if item.operation.IsSendOrMint() && item.operation.HasCallerKey() {
-				head.StoredKeys[wallet.Name] = append(head.StoredKeys[wallet.Name], wallet.computeKeyTag(item.operation.Key))
-			}
+			head.StoredKeys[wallet.Name] = append(head.StoredKeys[wallet.Name], wallet.listTags(item.operation)...)
 		}
 		head.LostKeys = append(head.LostKeys, item.lostKeys...)
 	}

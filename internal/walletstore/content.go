@@ -13,17 +13,23 @@ type content struct {
 	// operations ascend by ID, up to at most lastID.
 	operations []*Operation
 	lastID     uint64
-	// lostKeys holds the tags of the keys of the sends and mints that damage has removed from operations.
+	// lostKeys holds the tags of the keys that damage has removed from operations.
 	lostKeys []treefile.Tag
 	// replaced is the damaged wallet that this content replaces, or nil.
 	replaced *Store
 }
 
-// addRemainder adds an operation without coins if the balance changes of the others do not sum to amounts.
-func (c *content) addRemainder(amounts client.Amounts) {
+// addRemainder adds a restore of found, unless that is empty, and makes the balance changes of the operations sum to amounts.
+func (c *content) addRemainder(amounts client.Amounts, found []OperationCoin) {
 	balanceChange := int(amounts.SumHeld())
 	for _, operation := range c.operations {
 		balanceChange -= operation.BalanceChange
+	}
+	if len(found) > 0 {
+		restore := buildRemainder(max(balanceChange, 0), c.lastID)
+		restore.Kind, restore.Coins = KindRestore, found
+		restore.RecountStatuses()
+		c.operations, c.lastID, balanceChange = append(c.operations, restore), restore.ID, min(balanceChange, 0)
 	}
 	if balanceChange != 0 {
 		remainder := buildRemainder(balanceChange, c.lastID)

@@ -12,7 +12,6 @@ import (
 
 	"example.com/lodestone/internal/fifo"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/weakmap"
 )
@@ -38,8 +37,7 @@ type Database struct {
 	file   *file
 	// postgres is the backend of file, or nil if that is a tree file.
 	postgres LeasedStore
-	// lostKeys holds the tags of the idempotency keys that a rollback or damage removed. Its map is replaced, never changed.
-	lostKeys atomic.Pointer[map[treefile.Tag]bool]
+	lostKeys atomic.Pointer[lostKeySet]
 	// gap, mayLackWallets and suspendsTokens change under keyFileMutex.
 	gap            atomic.Pointer[Gap]
 	mayLackWallets atomic.Bool

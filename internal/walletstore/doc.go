@@ -9,7 +9,7 @@
 //
 //   - "lodestone wallet rows v2": Seals the rows.
 //   - "lodestone wallet index v2": Hashes the index terms.
-//   - "lodestone wallet tag", "lodestone key tag KEY": From each wallet's own seed; see Rollback.
+//   - "lodestone wallet tag", "lodestone key tag KEY", "lodestone request tag KEY": From each wallet's own seed; see Rollback.
 //   - "lodestone hosted wallet ID": The seed of the host's wallet with that ID.
 //
 // # Database
@@ -138,7 +138,9 @@
 // # Rollback
 //
 // The commit log of wallet.db has a tag for the idempotency key of each send and mint: the first 4 bytes of the wallet
-// tag, then the first 8 of the key tag. With the lowest bit of its last byte inverted, it records the key's release.
+// tag, then the first 8 of the key tag. The tag of any other key holder has those 4 bytes, the first 5 of the request
+// tag, and the first 3 of SHA-256(request tag, kind byte, request digest), whose last has its lowest bit cleared.
+// With the lowest bit of its last byte inverted, a tag records the key's release.
 // Opening adds the stored and the lost keys that the log lacks: it reads the whole history if the log is new or cut short, and
 // otherwise, if the log missed commits, the operations since its last write.
 // When the log shows wallet.db to be an older copy, the lost tags go into wallet.rollback, as lost_keys

@@ -122,7 +122,7 @@ func (d *Database) IsKeyAbsent(number uint32, key string) bool {
 		ids = t.listIndexedIDs(walletNumber(number), buildKeyTerm(key))
 		return nil
 	})
-	return err == nil && len(ids) == 0 && len(*d.lostKeys.Load()) == 0
+	return err == nil && len(ids) == 0 && len(d.lostKeys.Load().tags) == 0
 }
 
 // ListOpenOperations returns, oldest first, the synced operations for which IsOpen is true.

@@ -1,80 +1,54 @@
 package walletstore
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
 
 	"example.com/lodestone/internal/client/operation"
-	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/treefile"
 )
 
-const (
-	tagSize = len(treefile.Tag{})
-	// walletPrefixSize is the number of bytes at the start of a tag that identify its wallet.
-	walletPrefixSize = tagSize - termHashSize
-	// maxRecordTags is the most tags in one record of a backup.
-	maxRecordTags = 4096
-)
+// maxRecordTags is the most tags in one record of a backup.
+const maxRecordTags = 4096
 
 // ErrKeyReused means that an idempotency key is not free.
 var ErrKeyReused = operation.ErrKeyReused
 
-// computeKeyTag depends only on the seed of s and on key, so that the tag stays valid in a replacement, a backup or an export of s.
-func (s *Store) computeKeyTag(key string) treefile.Tag {
-	return treefile.Tag(append(s.computeTagPrefix(), deriveKey(&s.Seed, "lodestone key tag "+key)[:termHashSize]...))
+// lostKeySet holds the tags of the idempotency keys that a rollback or damage has removed. It is immutable.
+type lostKeySet struct {
+	tags map[treefile.Tag]bool
+	// requestPrefixes holds the start of each of tags that may be that of a request.
+	requestPrefixes map[[requestPrefixSize]byte]bool
 }
 
-func (s *Store) computeTagPrefix() []byte {
-	return deriveKey(&s.Seed, "lodestone wallet tag")[:walletPrefixSize]
-}
-
-// tagKeyChange records in the commit log that a send or mint loses or gains a key, without which its repeat would pay
-// again. previous is the stored state of operation, or nil.
-func (s *Store) tagKeyChange(t transaction, operation, previous *Operation) {
-	if !operation.IsSendOrMint() || previous != nil && previous.Key == operation.Key {
-		return
-	}
-	if previous != nil && previous.HasCallerKey() {
-		rowstore.AddTag(t.rows, buildReleaseTag(s.computeKeyTag(previous.Key)))
-	}
-	if operation.HasCallerKey() {
-		rowstore.AddTag(t.rows, s.computeKeyTag(operation.Key))
-	}
-}
-
-func buildReleaseTag(tag treefile.Tag) treefile.Tag {
-	tag[tagSize-1] ^= 1
-	return tag
-}
-
-// listUnreleasedTags omits the tags that a later commit released. The tag of that release remains, and matches no key.
-func listUnreleasedTags(counts treefile.TagCounts) []treefile.Tag {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(counts)), func(tag treefile.Tag) bool { return counts[buildReleaseTag(tag)] > counts[tag] })
-}
-
+// checkKeyNotLost returns an error that wraps [ErrKeyReused] if s has lost a send or mint with key.
 func (s *Store) checkKeyNotLost(key string) error {
-	if lostKeys := *s.database.lostKeys.Load(); len(lostKeys) == 0 || !lostKeys[s.computeKeyTag(key)] {
+	if lost := s.database.lostKeys.Load(); len(lost.tags) == 0 || !lost.tags[s.computeKeyTag(key)] {
 		return nil
 	}
 	return fmt.Errorf("%w: it has already paid or minted, and that operation was lost when %s was damaged or replaced by an older copy; "+
 		"use a new key only to pay again", ErrKeyReused, databaseFileName)
 }
 
-// selectOwnTags deletes from tags those with the prefix of another wallet, and returns the rest.
-func (s *Store) selectOwnTags(tags []treefile.Tag) []treefile.Tag {
-	prefix := s.computeTagPrefix()
-	return slices.DeleteFunc(tags, func(tag treefile.Tag) bool { return !bytes.HasPrefix(tag[:], prefix) })
+// CheckLostRequest implements operation.Storage.
+func (s *Store) CheckLostRequest(request *Operation) error {
+	lost := s.database.lostKeys.Load()
+	if len(lost.tags) == 0 {
+		return nil
+	}
+	receiveTag := s.computeOperationTag(&Operation{Kind: KindReceive, Key: request.Key})
+	if !lost.requestPrefixes[[requestPrefixSize]byte(receiveTag[:])] || lost.tags[s.computeOperationTag(request)] {
+		return nil
+	}
+	return fmt.Errorf("%w: it belongs to a receive, cancel or rotate with other parameters, which was lost when %s was "+
+		"damaged or replaced by an older copy; repeat that request for its result", ErrKeyReused, databaseFileName)
 }
 
-// selectMissingTags returns the tags of s in loggedTags that no send or mint in operations has. It changes loggedTags.
+// selectMissingTags returns the tags of s in loggedTags that none of operations has. It changes loggedTags.
 func (s *Store) selectMissingTags(loggedTags treefile.TagCounts, operations []*Operation) []treefile.Tag {
-	for _, operation := range operations {
-		if operation.IsSendOrMint() {
-			delete(loggedTags, s.computeKeyTag(operation.Key))
-		}
+	for _, tag := range s.listTags(operations...) {
+		delete(loggedTags, tag)
 	}
 	return s.selectOwnTags(listUnreleasedTags(loggedTags))
 }
@@ -97,15 +71,17 @@ func (d *Database) refuseKeysOfUnnamedWallets() error {
 }
 
 func (d *Database) listLostKeys() []treefile.Tag {
-	return slices.Collect(maps.Keys(*d.lostKeys.Load()))
+	return slices.Collect(maps.Keys(d.lostKeys.Load().tags))
 }
 
 func (d *Database) setLostKeys(tags []treefile.Tag) {
-	lostKeys := make(map[treefile.Tag]bool, len(tags))
+	lost := &lostKeySet{make(map[treefile.Tag]bool, len(tags)), map[[requestPrefixSize]byte]bool{}}
 	for _, tag := range tags {
-		lostKeys[tag] = true
+		if lost.tags[tag] = true; tag[tagSize-1]&releaseBit == 0 {
+			lost.requestPrefixes[[requestPrefixSize]byte(tag[:])] = true
+		}
 	}
-	d.lostKeys.Store(&lostKeys)
+	d.lostKeys.Store(lost)
 }
 
 // RefuseKeys durably adds tags to the lost keys of d. It changes tags.
@@ -115,7 +91,7 @@ func (d *Database) RefuseKeys(tags []treefile.Tag) error {
 	if err := d.Err(); err != nil {
 		return err
 	}
-	lostKeys := *d.lostKeys.Load()
+	lostKeys := d.lostKeys.Load().tags
 	tags = slices.DeleteFunc(tags, func(tag treefile.Tag) bool { return lostKeys[tag] })
 	if err := d.addLostKeys(tags); err != nil {
 		return err
@@ -132,22 +108,4 @@ func yieldLostKeys(yield func(record, error) bool, tags []treefile.Tag) bool {
 		}
 	}
 	return true
-}
-
-func joinTags(tags []treefile.Tag) (joined []byte) {
-	for _, tag := range tags {
-		joined = append(joined, tag[:]...)
-	}
-	return joined
-}
-
-// splitTags reverses joinTags. It returns nil if the length of joined is not a multiple of tagSize.
-func splitTags(joined []byte) (tags []treefile.Tag) {
-	if len(joined)%tagSize != 0 {
-		return nil
-	}
-	for tag := range slices.Chunk(joined, tagSize) {
-		tags = append(tags, treefile.Tag(tag))
-	}
-	return tags
 }

@@ -24,7 +24,7 @@ type rollbackRecord struct {
 	Version int `json:"version"`
 	// IsRestoreDue means that some wallet may not have Gap yet.
 	IsRestoreDue bool `json:"restore_due"`
-	// LostKeys is the concatenated tags of the keys of the lost sends and mints.
+	// LostKeys is the concatenated tags of the keys of the lost operations.
 	LostKeys []byte `json:"lost_keys"`
 	Gap      Gap    `json:"gap"`
 	// HadRestoredFile means that the file RestoredFileName is older than Gap.

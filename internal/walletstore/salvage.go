@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"example.com/lodestone/internal/client"
-	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/rowstore"
+	"example.com/lodestone/internal/treefile"
 )
 
 // salvageRows returns, by row ID, the authentic rows from start up to end, also those of damaged pages.
@@ -124,40 +124,29 @@ func (s *Store) salvage() (*content, error) {
 	if count := len(salvaged.operations); count > 0 {
 		salvaged.lastID = max(salvaged.lastID, salvaged.operations[count-1].ID)
 	}
-	if isHistoryDamaged {
-		if logErr != nil {
-			return nil, convertTreeError(logErr)
-		}
-		salvaged.lostKeys = s.selectMissingTags(loggedTags, salvaged.operations)
+	if isHistoryDamaged && logErr != nil {
+		return nil, convertTreeError(logErr)
 	}
 	entries := slices.Concat(ledgerRows...)
 	if isLedgerDamaged {
 		entries = completeEntries(entries, salvaged.operations)
 	}
 	replayed := replayEntries(&s.Seed, slices.Values(entries))
-	if salvaged.entries = replayed.GetEntries(); isLedgerDamaged || isHistoryDamaged {
-		salvaged.endTransfersWithoutIntents()
-		salvaged.withholdRepayments()
-		amounts, _ := replayed.GetAmounts()
-		salvaged.addRemainder(amounts)
-		if s.database.IsHost {
-			salvaged.unconfirmCoins()
-		}
+	if salvaged.entries = replayed.GetEntries(); !isLedgerDamaged && !isHistoryDamaged {
+		return &salvaged, nil
+	}
+	if !isHistoryDamaged {
+		loggedTags = treefile.TagCounts{}
+	}
+	for _, tag := range s.listTags(salvaged.operations...) {
+		loggedTags[tag] = max(loggedTags[tag], 1) // The reconciliation may remove its operation.
+	}
+	salvaged.reconcile(&s.Seed, replayed)
+	salvaged.lostKeys = s.selectMissingTags(loggedTags, salvaged.operations)
+	if s.database.IsHost {
+		salvaged.unconfirmCoins()
 	}
 	return &salvaged, nil
-}
-
-// withholdRepayments ends the reservations of c, and settles its receives without a payment.
-// Damage may have removed such a receive, its reservations, or the send that it has made.
-func (c *content) withholdRepayments() {
-	for index := range c.entries {
-		c.entries[index].IsReserved = false
-	}
-	for _, record := range c.operations {
-		if record.IsUnsettled() {
-			record.Repayment = &operation.Repayment{State: operation.RepaymentWithheld, Price: record.Repayment.Price}
-		}
-	}
 }
 
 // unconfirmCoins makes every server unconfirmed for the held coins of c. The
@@ -203,31 +192,4 @@ func completeEntries(entries []client.Entry, operations []*Operation) []client.E
 		}
 	}
 	return append(entries, sent...)
-}
-
-// endTransfersWithoutIntents ends the open coins that could never finish. A mint keeps its key, so that its repeat mints nothing.
-// Any other transfer loses those coins and its key, so that its repeat starts them again.
-func (c *content) endTransfersWithoutIntents() {
-	hasIntent := map[coin.Version]bool{}
-	for index := range c.entries {
-		if c.entries[index].Kind == client.EntryIntent {
-			hasIntent[c.entries[index].Version] = true
-		}
-	}
-	isOrphan := func(item OperationCoin) bool { return item.Status == StatusOpen && !hasIntent[item.Version] }
-	c.operations = slices.DeleteFunc(c.operations, func(operation *Operation) bool {
-		if operation.Kind == KindSend || !slices.ContainsFunc(operation.Coins, isOrphan) {
-			return false
-		}
-		if operation.Kind != KindMint {
-			operation.Coins, operation.Key, operation.RequestDigest = slices.DeleteFunc(operation.Coins, isOrphan), "", nil
-		}
-		for index, item := range operation.Coins {
-			if isOrphan(item) {
-				operation.Coins[index].Status = StatusInvalid
-			}
-		}
-		operation.RecountStatuses()
-		return len(operation.Coins) == 0
-	})
 }

@@ -198,7 +198,7 @@ func TestDamagedBranchBlocksNeitherReplacementNorCreation(t *testing.T) {
 	requireSalvagedSends(t, stores[walletCount-1], sendCount, 0)
 }
 
-func TestLostIntentsFreeTheKeyOfAReceiveButNotOfAMint(t *testing.T) {
+func TestLostIntentsRestartAReceiveButNotAMint(t *testing.T) {
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError + 1))
 	source, stores := createHost(t, "alice", "bob")
 	storeOperation(t, stores[1], KindMint, "mint", buildVersion(1, 0), buildVersion(2, 0))
@@ -214,7 +214,14 @@ func TestLostIntentsFreeTheKeyOfAReceiveButNotOfAMint(t *testing.T) {
 	open, openErr := replacement.ListOpenOperations()
 	requireSuccess(t, mintErr, receiveErr, openErr)
 	if mint == nil || mint.StatusCounts[StatusSaved] != 1 || receive == nil || receive.Key != "" || receive.StatusCounts[StatusSaved] != 1 || len(open) > 0 {
-		t.Errorf("mint %+v, receive %+v and %d open operations, expected each with its saved coin, only the mint's key, and none open", mint, receive, len(open))
+		t.Fatalf("mint %+v, receive %+v and %d open operations, expected each with its saved coin, only the mint's key, and none open", mint, receive, len(open))
+	}
+	if item := receive.Coins[0]; !replacement.Seed.DeriveMemoKey("receive").IsMemoOf(buildVersion(3, 2), item.Memo) {
+		t.Errorf("the saved coin is %+v, expected a memo by which a repeat reports it under its key", item)
+	}
+	requireSuccess(t, replacement.CheckLostRequest(&Operation{Kind: KindReceive, Key: "receive"}))
+	if err := replacement.CheckLostRequest(&Operation{Kind: KindReceive, Key: "receive", RequestDigest: []byte{1}}); !errors.Is(err, ErrKeyReused) {
+		t.Errorf("another request under the key has the error %v, expected ErrKeyReused", err)
 	}
 }
 
@@ -251,4 +258,16 @@ func TestNewWalletKeepsTheNameOfOneUnderABrokenLink(t *testing.T) {
 	database, _ = openStores(t, config)
 	_, err := database.Export(t.Context(), false).Encode("")
 	requireSuccess(t, err)
+}
+
+func TestSalvageEndsTheDepartedCoinsOfASendAsUncertain(t *testing.T) {
+	send := buildStart(KindSend, "", buildVersion(1, 1), buildVersion(2, 1), buildVersion(3, 1)).Started
+	salvaged := content{operations: []*Operation{send}, entries: []client.Entry{
+		buildSaved(1), {Kind: client.EntrySent, Version: buildVersion(1, 1)}, {Kind: client.EntrySaved, Version: buildVersion(2, 2)},
+	}}
+	salvaged.reconcile(&sampleBackup.Seed, replayEntries(&sampleBackup.Seed, slices.Values(salvaged.entries)))
+	statuses := []CoinStatus{send.Coins[0].Status, send.Coins[1].Status, send.Coins[2].Status}
+	if !slices.Equal(statuses, []CoinStatus{StatusOpen, StatusSaved, StatusGone}) || send.UncertainCount != 2 || send.BalanceChange != -1 {
+		t.Errorf("the send is %+v, expected an open coin, and an uncertain saved and gone one", send)
+	}
 }

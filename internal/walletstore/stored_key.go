@@ -21,7 +21,7 @@ func (d *Database) backfillCommitLog() error {
 	}))
 }
 
-// listStoredKeyTags returns the tags of the keys of the readable sends and mints with IDs from minID on.
+// listStoredKeyTags returns the tags of the keys of the readable operations with IDs from minID on.
 // It omits the wallets that have a replacement.
 func (d *Database) listStoredKeyTags(rows rowstore.Rows, minID uint64) (tags []treefile.Tag, err error) {
 	t, isListed := transaction{rows, d.file.keys}, map[coin.Seed]bool{}
@@ -41,8 +41,8 @@ func (d *Database) listStoredKeyTags(rows rowstore.Rows, minID uint64) (tags []t
 		isListed[store.Seed] = true
 		start, end := buildRowKey(store.number, tableOperation, minID), buildTablePrefix(store.number, tableOperation+1)
 		_, err = rowstore.Salvage(rows, start, end, func(key, value []byte, _ bool) {
-			if operation, err := t.decodeOperationRow(key, value); err == nil && operation.IsSendOrMint() && operation.HasCallerKey() {
-				tags = append(tags, store.computeKeyTag(operation.Key))
+			if operation, err := t.decodeOperationRow(key, value); err == nil {
+				tags = append(tags, store.listTags(operation)...)
 			}
 		})
 	}

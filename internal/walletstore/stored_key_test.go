@@ -109,8 +109,8 @@ func TestKeysOfAWalletWithoutANameStayRefused(t *testing.T) {
 func TestBackfillMarksTheCommitLogAsComplete(t *testing.T) {
 	config := buildConfig(t)
 	storeKeyedSends(t, 10, createStore(t, config))
-	if tag := readFile(t, config.getPath(commitLogName))[8:20]; !bytes.HasPrefix(tag, []byte("c2")) {
-		t.Errorf("the header has the tag %q, expected the prefix c2", tag)
+	if tag := readFile(t, config.getPath(commitLogName))[8:20]; !bytes.HasPrefix(tag, []byte("c3")) {
+		t.Errorf("the header has the tag %q, expected the prefix c3", tag)
 	}
 }
 

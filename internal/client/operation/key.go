@@ -48,6 +48,9 @@ func (c *Call) lookUpCallerKey() State {
 		return StateAwaitsKey
 	}
 	repeated, err := c.findRepeatedOperation()
+	if err == nil && repeated == nil {
+		err = c.machine.storage.CheckLostRequest(c.record)
+	}
 	switch {
 	case err != nil:
 		return c.finish(err)

@@ -22,6 +22,9 @@ type Storage interface {
 	// ListOperationsByKey returns the operations with the caller's key. If the Storage knows
 	// that it has lost the send or mint with that key, the error wraps ErrKeyReused.
 	ListOperationsByKey(key string) ([]*Record, error)
+	// CheckLostRequest returns an error that wraps ErrKeyReused if the Storage knows that it has lost a receive,
+	// cancel or rotate with the Key of request, and with another Kind or RequestDigest.
+	CheckLostRequest(request *Record) error
 	// ListUnkeyedOperations returns the operations of kind and digest for which HasAutomaticKey is true.
 	ListUnkeyedOperations(kind Kind, digest []byte) ([]*Record, error)
 	// ListOpenOperations returns the operations for which IsOpen is true.

@@ -125,6 +125,9 @@ func (r *operationRun) ListOpenOperations() ([]*operation.Record, error) {
 	return r.selectSynced((*operation.Record).IsOpen)
 }
 
+// CheckLostRequest implements operation.Storage. The run has no record of lost keys.
+func (*operationRun) CheckLostRequest(*operation.Record) error { return nil }
+
 // ListAddressedSends implements operation.Storage.
 func (r *operationRun) ListAddressedSends() ([]*operation.Record, error) {
 	return r.selectSynced(func(record *operation.Record) bool { return record.IsAddressed() && record.IsOpen() })
