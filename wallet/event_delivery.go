@@ -18,6 +18,8 @@ const (
 	maxBatchJSONSize = 1<<20 - 1024
 	// maxEventJSONSize bounds an event, except for its key, whose bytes take up to 6 each, and its coins.
 	maxEventJSONSize, maxCoinJSONSize = 900, 11
+	// targetBatchDuration is the time that a batch should take its consumer, well within the timeout of a webhook.
+	targetBatchDuration = 10 * time.Second
 	// The delay after a failed delivery doubles from minDeliveryDelay up to maxDeliveryDelay.
 	minDeliveryDelay = 250 * time.Millisecond
 	maxDeliveryDelay = time.Minute
@@ -41,6 +43,7 @@ func (l EventLog) Deliver(ctx context.Context, consume func(context.Context, Eve
 	}
 	defer l.host.isDelivering.Store(false)
 	d := delivery{log: l, progress: l.host.database.GetDelivery(), maxEventCount: MaxEventBatchSize}
+	d.pacedEventCount = MaxEventBatchSize
 	for delay := minDeliveryDelay; ctx.Err() == nil; {
 		err := d.deliverBatch(ctx, consume)
 		switch {
@@ -80,6 +83,8 @@ type delivery struct {
 	// batch spans it, so a consumer that had stored that one after all gets only whole repeats.
 	maxEventCount int
 	splitEnd      EventCursor
+	// pacedEventCount bounds a new batch to what takes targetBatchDuration at the speed of the last one.
+	pacedEventCount int
 }
 
 // deliverBatch passes the batch in flight, or else a new one, to consume.
@@ -88,11 +93,12 @@ func (d *delivery) deliverBatch(ctx context.Context, consume func(context.Contex
 	if err != nil || len(page.Events) == 0 {
 		return err
 	}
-	isBehind := page.truncate() || len(page.Events) == d.maxEventCount
+	isBehind := page.truncate() || len(page.Events) == min(d.maxEventCount, d.pacedEventCount)
 	d.progress = walletstore.Delivery{Acknowledged: page.After, BatchEnd: page.Next}
 	if err := d.storeProgress(isBehind); err != nil {
 		return err
 	}
+	startTime := time.Now()
 	if err := consume(ctx, page); errors.Is(err, ErrTooLarge) && len(page.Events) > 1 {
 		slog.Warn("events were not delivered, and will be retried in smaller batches", "error", err)
 		if d.splitEnd.CountEventsSince(page.Next) == 0 {
@@ -103,7 +109,8 @@ func (d *delivery) deliverBatch(ctx context.Context, consume func(context.Contex
 	} else if err != nil {
 		return err
 	}
-	d.progress.Acknowledged = page.Next
+	eventDuration := max(time.Since(startTime)/time.Duration(len(page.Events)), targetBatchDuration/MaxEventBatchSize)
+	d.progress.Acknowledged, d.pacedEventCount = page.Next, max(int(targetBatchDuration/eventDuration), 1)
 	if d.log.GetLastCursor() == page.Next || ctx.Err() != nil {
 		d.maxEventCount = MaxEventBatchSize
 		return d.storeProgress(false)
@@ -136,7 +143,7 @@ func (d *delivery) storeProgress(isUrgent bool) error {
 
 // readBatch returns an empty page if no event has come for a while.
 func (d *delivery) readBatch(ctx context.Context) (EventPage, error) {
-	query := EventQuery{After: &d.progress.Acknowledged, Limit: d.maxEventCount, Wait: time.Hour}
+	query := EventQuery{After: &d.progress.Acknowledged, Limit: min(d.maxEventCount, d.pacedEventCount), Wait: time.Hour}
 	for _, end := range []EventCursor{d.progress.BatchEnd, d.splitEnd} {
 		if count := end.CountEventsSince(d.progress.Acknowledged); count > 0 {
 			query.Limit = min(query.Limit, int(count))

@@ -198,17 +198,25 @@ func TestBatchOfTheLargestEventsStaysWithin1MiB(t *testing.T) {
 func TestDeliveryContinuesAfterExpiredEventsAndShowsTheBreak(t *testing.T) {
 	directory := createDirectory()
 	requireError(t, createTestHost(t, directory).Close(), nil)
-	// The clock of the bubble is in the year 2000.
+	var expired wallet.EventCursor
+	var keptEvents []string
 	synctest.Test(t, func(t *testing.T) {
 		config := walletstore.Config{FS: vfs.OS, Directory: directory, IsHost: true}
 		database := must(walletstore.Open(t.Context(), config))
 		requireError(t, database.LoadCatalog(), nil)
 		database.NewStore(database.DeriveIdentity("old")).Create(nil)
+		requireError(t, database.Sync(), nil)
+		expired = database.GetLastEventCursor()
+		for day := range 31 {
+			time.Sleep(24 * time.Hour)
+			database.NewStore(database.DeriveIdentity(fmt.Sprint("day-", day))).Create(nil)
+			requireError(t, database.Sync(), nil)
+			keptEvents = append(keptEvents, fmt.Sprintf("day-%d:wallet.created", day))
+		}
 		requireError(t, database.Close(), nil)
 	})
 	host := must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
 	defer host.Close()
-	expired := host.EventLog().GetLastCursor()
 	must(host.CreateWallet(t.Context(), "new"))
 	_, err := host.EventLog().Read(t.Context(), wallet.EventQuery{After: new(wallet.EventCursor)})
 	requireError(t, err, wallet.ErrEventCursorExpired)
@@ -216,7 +224,7 @@ func TestDeliveryContinuesAfterExpiredEventsAndShowsTheBreak(t *testing.T) {
 	defer stop()
 	page := <-attempts
 	requireEqual(t, "cursor before the batch", page.After, expired)
-	requireEqual(t, "batch", formatEvents(page.Events), "new:wallet.created")
+	requireEqual(t, "batch", formatEvents(page.Events), strings.Join(append(keptEvents, "new:wallet.created"), " "))
 }
 
 func TestDeliverySplitsABatchThatIsTooLargeWithinItsBounds(t *testing.T) {
@@ -244,4 +252,18 @@ func TestDeliverySplitsABatchThatIsTooLargeWithinItsBounds(t *testing.T) {
 		}
 	}
 	requireEqual(t, "a batch ends where the refused one did", hasReachedEnd, true)
+}
+
+func TestDeliveryFitsABatchToTheSpeedOfItsConsumer(t *testing.T) {
+	host := createFundedHost(t, createDirectory(), 1, "alice")
+	alice := must(host.Wallet("alice"))
+	attempts, results, stop := startDelivery(t, host.EventLog())
+	defer stop()
+	first := <-attempts
+	requireError(t, alice.AddEvents(300, "burst-", 1), nil)
+	time.Sleep(time.Duration(len(first.Events)) * 40 * time.Millisecond)
+	results <- nil
+	if count := len((<-attempts).Events); count > 250 {
+		t.Errorf("the batch has %d events, expected at most the 250 that take 10 s", count)
+	}
 }

@@ -52,6 +52,8 @@
 //     the server byte, and varints of the incarnation, the horizon and its Unix time in ms.
 //   - 21 event state (none): Version byte 1; the cursors of the last acknowledged event and of the end of the batch
 //     in flight; the varint of the last logged restore ID; and the last logged recovery of each server that has one.
+//     The row with ID 1 has the marks of expiry: version byte 1, the Unix time in ms of the last mark, and the varint
+//     of the sequence number before each. A log without it starts to count at its next event.
 //
 // The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
 // while it has an open coin or is unsettled; "a" while it is an open send with a peer;

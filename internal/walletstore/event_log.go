@@ -13,22 +13,15 @@ import (
 	"example.com/lodestone/internal/client"
 )
 
-// EventRetention is the least time for which the log keeps an event.
-const EventRetention = 30 * 24 * time.Hour
-
-// expiryDelay lets expired rows accumulate, so that few commits read them.
-const expiryDelay = time.Minute
-
 // eventLog is the ordered log of a directory. Each commit appends the events of its changes.
 type eventLog struct {
 	// head is nil before LoadCatalog.
 	head atomic.Pointer[eventHead]
 
 	// The other fields belong to the writer.
-	last  EventCursor
-	state eventState
-	// oldestTime is at most the time of the oldest row.
-	oldestTime    time.Time
+	last          EventCursor
+	state         eventState
+	expiry        eventExpiry
 	damageErr     error
 	damageWarning sync.Once
 }
@@ -61,6 +54,9 @@ func (l *eventLog) load(t transaction) error {
 		l.last, err = t.readLastEventCursor()
 		if err == nil {
 			l.state, err = t.readEventState()
+		}
+		if err == nil {
+			err = l.expiry.load(t)
 		}
 		return err
 	})
@@ -101,8 +97,8 @@ func (l *eventLog) writeCommit(t transaction, events [][]byte, changes []logChan
 			events = append(events, encodeEvent(event))
 		}
 	}
-	if len(events) > 0 && now.Sub(l.oldestTime) > EventRetention+expiryDelay {
-		if err := t.runUnlessDamaged(func() error { return l.deleteExpiredRows(t, now) }); err != nil {
+	if len(events) > 0 {
+		if err := t.runUnlessDamaged(func() error { return l.expiry.advance(t, l.last.sequence, now) }); err != nil {
 			return err
 		}
 	}
@@ -149,24 +145,6 @@ func (l *eventLog) appendRows(t transaction, events [][]byte, now time.Time) err
 		}
 	}
 	return nil
-}
-
-// deleteExpiredRows deletes up to maxTruncatedRows rows. The caller then appends one, which continues the sequence.
-func (l *eventLog) deleteExpiredRows(t transaction, now time.Time) (err error) {
-	var expiredKeys [][]byte
-	l.oldestTime = now
-	for key, value := range t.rows.Ascend(buildEventKey(0), eventKeyLimit) {
-		row, _ := t.decodeEventRow(key, value) // An unreadable row has the zero time, and so is deleted.
-		if now.Sub(row.time) <= EventRetention || len(expiredKeys) == maxTruncatedRows {
-			l.oldestTime = row.time
-			break
-		}
-		expiredKeys = append(expiredKeys, key)
-	}
-	for index := 0; index < len(expiredKeys) && err == nil; index++ {
-		err = t.rows.Delete(expiredKeys[index])
-	}
-	return err
 }
 
 // finishCommit follows the commit of changes, which failed with commitErr unless that is nil.

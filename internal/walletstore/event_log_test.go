@@ -118,8 +118,13 @@ func TestRetentionRefusesOnlyTheCursorsThatWouldSkipEvents(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := createStore(t, Config{FS: memfs.New(), Directory: "/wallet"})
 		var cursors []EventCursor
-		for index, delay := range []time.Duration{0, 0, time.Hour, EventRetention} {
-			time.Sleep(delay)
+		keys := []string{}
+		// The mark before event 2 is the oldest one at the last commit.
+		for index := range expiryMarkCount + 2 {
+			if index >= 2 {
+				time.Sleep(expiryInterval)
+				store, keys = reopenStore(t, store), append(keys, fmt.Sprint(index))
+			}
 			storeOperation(t, store, KindSend, fmt.Sprint(index), buildVersion(coin.ID(index), 1))
 			cursors = append(cursors, store.database.GetLastEventCursor())
 		}
@@ -127,11 +132,22 @@ func TestRetentionRefusesOnlyTheCursorsThatWouldSkipEvents(t *testing.T) {
 		requireCursorError(t, database, EventCursor{}, ErrEventCursorExpired)
 		requireCursorError(t, database, cursors[0], ErrEventCursorExpired)
 		requireCursorError(t, database, EventCursor{cursors[1].sequence, 1}, ErrUnknownEventCursor)
-		requireEventKeys(t, database, cursors[1], "2", "3")
-		page, err := database.ReadEvents(nil, 10)
-		if err != nil || page.After != cursors[1] || len(page.Events) != 2 {
-			t.Fatalf("the read without a cursor gave %+v and %v, expected 2 events after %s", page, err, cursors[1])
+		requireEventKeys(t, database, cursors[1], keys...)
+		page, err := database.ReadEvents(nil, 100)
+		if err != nil || page.After != cursors[1] || len(page.Events) != len(keys) {
+			t.Fatalf("the read without a cursor gave %+v and %v, expected %d events after %s", page, err, len(keys), cursors[1])
 		}
+	})
+}
+
+// The wallet cannot tell this sleep from a wall clock that is a year ahead, or was a year behind.
+func TestStepOfTheWallClockExpiresNoEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := createStore(t, Config{FS: memfs.New(), Directory: "/wallet"})
+		storeOperation(t, store, KindSend, "before", buildVersion(0, 1))
+		time.Sleep(365 * expiryInterval)
+		storeOperation(t, store, KindSend, "after", buildVersion(1, 1))
+		requireEventKeys(t, store.database, EventCursor{}, "before", "after")
 	})
 }
 

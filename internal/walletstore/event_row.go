@@ -62,7 +62,7 @@ type Delivery struct {
 	BatchEnd EventCursor
 }
 
-// eventState is the only row of tableEventState.
+// eventState is the first row of tableEventState.
 type eventState struct {
 	delivery Delivery
 	// restoreID is that of the latest gap of the directory that the log has.
