@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
+	"example.com/lodestone/internal/wire"
 )
 
 // storeWrongNumbers changes the AN of coin id on servers, as its owner can with a fix.
@@ -111,13 +113,126 @@ func TestTenantWithWrongANsOnlyDelaysTheOtherAccounts(t *testing.T) {
 				}
 				return true
 			})
-		hasQuorum := coin.MaxServers-1-wrongCount >= f.size.Quorum()
-		if isHealed := f.drivers[repairTarget].node.store.Get(wrongCoin).HasNumber; isHealed != hasQuorum {
-			t.Errorf("the coin with %d wrong ANs is healed: %t, expected %t", wrongCount, isHealed, hasQuorum)
-		}
+		f.waitUntil(fmt.Sprintf("the coin with %d wrong ANs heals", wrongCount), 10*time.Second, func() bool {
+			return f.countRightNumbers(f.getSeed(wrongCoin), coin.Version{Coin: wrongCoin, Generation: 1}, 1<<repairTarget) == 1
+		})
 		if count := len(h.listLoadedAccounts()); count > maxLoadedCount {
 			t.Errorf("%d wrong ANs made the host load %d accounts, expected at most %d",
 				wrongCount, count, maxLoadedCount)
 		}
+	}
+}
+
+// awaitRightNumbers runs until every server has the owner's AN of each of ids.
+func (f *walletFleet) awaitRightNumbers(timeout time.Duration, ids ...coin.ID) {
+	f.tb.Helper()
+	f.waitUntil(fmt.Sprintf("the coins %d have 25 right ANs", ids), timeout, func() bool {
+		return !slices.ContainsFunc(ids, func(id coin.ID) bool {
+			return f.countRightNumbers(f.getSeed(id), coin.Version{Coin: id, Generation: 1}, f.size.All()) < int(f.size)
+		})
+	})
+}
+
+// Coin 0 is the wallet's key coin, and keeps its ANs. wrongServers has an element for each later coin.
+func TestCheckShowsWrongANsAndRepairReplacesThem(t *testing.T) {
+	t.Parallel()
+	const first12, all = quorum.Set(1)<<12 - 1, quorum.Set(1)<<coin.MaxServers - 1
+	randomSets, random := make([]quorum.Set, 400), rand.New(rand.NewPCG(1, 2))
+	for index := range randomSets {
+		for _, server := range random.Perm(coin.MaxServers)[:12] {
+			randomSets[index] |= 1 << server
+		}
+	}
+	for name, wrongServers := range map[string][]quorum.Set{
+		"1 wrong": {1}, "12 wrong": {first12}, "13 wrong": {all &^ first12}, "25 wrong": {all},
+		"no box of any part opens": randomSets,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, ids := newWalletFleet(t, 1+len(wrongServers), time.Millisecond), []coin.ID{0}
+			for index, servers := range wrongServers {
+				ids = append(ids, coin.ID(index+1))
+				f.storeWrongNumbers(coin.ID(index+1), servers)
+			}
+			var statuses []client.CoinStatus
+			f.openWallet(f.listSavedEntries(ids...)).Check(ids[1:], time.Minute, func(result []client.CoinStatus, err error) {
+				f.requireNoError(err)
+				statuses = result
+			})
+			f.waitUntil("the check ends", time.Minute, func() bool { return statuses != nil })
+			for index, expected := range wrongServers {
+				if status := &statuses[index]; status.Health != client.HealthFractured || status.FindFailingServers() != expected {
+					t.Errorf("coin %d is %v and fails on %v, expected fractured on %v",
+						status.Coin, status.Health, status.FindFailingServers(), expected)
+				}
+			}
+			var result *client.RepairResult
+			f.openWallet(f.listSavedEntries(ids...)).Repair(nil, time.Minute, nil, func(repaired client.RepairResult, err error) {
+				f.requireNoError(err)
+				result = &repaired
+			})
+			f.waitUntil("the repair ends", 2*time.Second, func() bool { return result != nil })
+			if f.awaitRightNumbers(0, ids...); result.FixedCount != len(wrongServers) || len(result.Unhealthy) > 0 {
+				t.Errorf("the repair fixed %d coins and left %d unhealthy, expected %d and 0",
+					result.FixedCount, len(result.Unhealthy), len(wrongServers))
+			}
+		})
+	}
+}
+
+func TestRunningWalletReplacesWrongANs(t *testing.T) {
+	t.Parallel()
+	for name, trigger := range map[string]func(*walletFleet){
+		"wipe": (*walletFleet).wipeTarget,
+		"audit": func(f *walletFleet) {
+			f.advanceStamp(findAuditStamp(f.wallets[0].entries))
+			f.restartWallet(f.wallets[0], f.wallets[0].entries)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newWalletFleet(t, 2, time.Millisecond)
+			f.startWallets(2)
+			f.storeWrongNumbers(1, (1<<12-1)<<1)
+			trigger(f)
+			f.awaitRightNumbers(2*wire.PollInterval, 0, 1)
+		})
+	}
+}
+
+func TestHostAuditReplacesWrongANs(t *testing.T) {
+	t.Parallel()
+	const coinCount, accountCount, wrongCoin = 64, 8, 21
+	f, h := newHostFleet(t, coinCount, accountCount)
+	h.start()
+	f.storeWrongNumbers(wrongCoin, 1<<12-1)
+	h.restartWithDueAudit()
+	f.awaitRightNumbers(10*time.Second, wrongCoin)
+}
+
+func TestScanFindsCoinsWithWrongANs(t *testing.T) {
+	t.Parallel()
+	f, seed := newWalletFleet(t, 3, time.Millisecond), coin.Seed{2}
+	var expected []coin.Version
+	// A transfer gives each coin the seed's label.
+	payee := f.openPayee(seed, f.size.All())
+	for id, wrongServers := range []quorum.Set{1<<12 - 1, (1<<12 - 1) << 13, f.size.All()} {
+		version := coin.Version{Coin: coin.ID(id), Generation: 1}
+		payee.receiveOffer(client.Offer{Version: version, Tokens: f.seed.DeriveTokens(version, coin.MaxServers)}, time.Second)
+		f.waitUntil("every server has the payee's AN", 5*time.Second, func() bool {
+			return f.countRightNumbers(seed, version.Next(), f.size.All()) == coin.MaxServers
+		})
+		f.storeWrongNumbers(version.Coin, wrongServers)
+		expected = append(expected, version.Next())
+	}
+	payee.Close()
+	var found []coin.Version
+	isDone := false
+	f.openPayee(seed, f.size.All()).Scan(false, time.Minute, nil, func(versions []coin.Version, err error) {
+		f.requireNoError(err)
+		found, isDone = versions, true
+	})
+	if f.waitUntil("the scan ends", time.Minute, func() bool { return isDone }); !slices.Equal(found, expected) {
+		t.Errorf("the scan found %v, expected %v", found, expected)
 	}
 }

@@ -90,6 +90,7 @@ var replyFormat = format{
 			ID: 5, Coins: exampleCoins, Tickets: &CollectReply{State: CollectTicketed, Tickets: []BoxedTicket{{Issuer: 1}}},
 		}}}},
 		Reply{Op: OpCheck, Epoch: math.MaxUint64, Reports: exampleReports},
+		Reply{Op: OpCheck, Reports: []quorum.Report{{}, {HasNumber: true}}, Checksums: []coin.NumberChecksum{{}, {1, 3: 2}}},
 		Reply{Op: OpVote, Reports: exampleReports[1:], CoveredStamp: 708},
 		Reply{Op: OpTicket, Results: exampleResults, Ticket: exampleTicket, Share: ticket.Share{1, 15: 2}},
 		Reply{Op: OpFix, Results: make([]replica.Result, MaxRequestCoins)},

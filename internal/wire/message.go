@@ -115,7 +115,7 @@ type Ballot struct {
 // Proof shows ownership of a coin version to one server.
 type Proof struct {
 	Number coin.AuthenticityNumber
-	// Path belongs to OpTicket. Only a server without the AN requires it.
+	// Path belongs to OpTicket. Only a server that does not store Number requires it.
 	Path *coin.Path
 	// Tag belongs to OpFix, and is that of the record to install.
 	Tag coin.Tag
@@ -165,6 +165,9 @@ type Reply struct {
 	LacksVotes bool
 	// Reports has one element per coin for OpCheck and OpVote.
 	Reports []quorum.Report
+	// Checksums belongs to OpCheck, and is nil or has one element per coin. An element is valid
+	// if its report has the requested generation, and HasSettledNumber.
+	Checksums []coin.NumberChecksum
 	// Results has one element per coin for OpTicket and OpFix.
 	Results []replica.Result
 	// Ticket belongs to OpTicket and is valid if a result is ResultPass. Its Omitted is implied by Results.

@@ -287,6 +287,7 @@ func (r *Reply) code(c *codec) {
 		r.Notice.code(c)
 	case OpCheck:
 		c.codeReports(&r.Reports)
+		r.codeChecksums(c)
 	case OpVote:
 		c.codeReports(&r.Reports)
 		codeVarint(c, &r.CoveredStamp)
@@ -311,6 +312,20 @@ func (r *Reply) code(c *codec) {
 	case OpFreeIDs:
 		c.codeIDRuns(&r.IDRuns)
 	default:
+	}
+}
+
+// codeChecksums omits those of unsettled reports, so a report with its checksum stays within maxStatusSize.
+func (r *Reply) codeChecksums(c *codec) {
+	hasChecksums := r.Checksums != nil
+	if c.codeFlags(&hasChecksums); !hasChecksums {
+		return
+	}
+	allocate(c, &r.Checksums, len(r.Reports))
+	for index := range r.Checksums {
+		if r.Reports[index].HasSettledNumber() {
+			c.codeBytes(r.Checksums[index][:])
+		}
 	}
 }
 

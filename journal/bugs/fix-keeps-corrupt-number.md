@@ -8,6 +8,6 @@ Case: `fix-keeps-corrupt-number`. Found by a tester, a model, at 23ae138.
 
 **Fix.** It compares the whole state. A repeated fix still writes nothing.
 
-**Limit.** A check shows records, not ANs, so a wallet notices a wrong AN only for a key coin. Any other stays until the coin's next transfer, and counts as that one server's fault.
+**Limit.** A wallet noticed a wrong AN only for a key coin, until [checks had checksums](wrong-numbers-stay-unrepaired.md).
 
 **Test.** `TestFixReplacesAWrongNumber`.

@@ -20,6 +20,8 @@ type Check struct {
 	statuses []CoinStatus
 	// getRoot returns the expected root of statuses[index].
 	getRoot func(index int) coin.Root
+	// getSeed returns the seed of the owner of statuses[index]. It is nil in a check without secrets.
+	getSeed func(index int) *coin.Seed
 	// hasMemo reports whether memo is the stored one of statuses[index].
 	hasMemo func(index int, memo coin.Memo) bool
 	// Servers shrinks as servers fail to answer, so that each costs one timeout.
@@ -50,8 +52,9 @@ func New(c *rpc.Caller, versions []coin.Version, isStopped func() bool, onDone f
 	for index, version := range versions {
 		k.statuses[index].Version = version
 	}
+	k.getSeed = func(int) *coin.Seed { return &c.Engine.Config.Seed }
 	k.getRoot = func(index int) coin.Root {
-		return coin.ComputeRoot(versions[index], c.Engine.Config.Seed.DeriveTokens(versions[index], int(c.Engine.Size)))
+		return coin.ComputeRoot(versions[index], k.getSeed(index).DeriveTokens(versions[index], int(c.Engine.Size)))
 	}
 	k.hasMemo = func(index int, memo coin.Memo) bool {
 		return c.Engine.Ledger.IsHeld(versions[index]) && memo == c.Engine.Ledger.GetMemo(versions[index].Coin)
@@ -138,7 +141,7 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			return
 		}
 		k.classifyCoins(start, statuses, set, acknowledgements, func(server coin.ServerIndex, index int) quorum.Report {
-			return replies[server].Reports[index]
+			return k.verifyReport(start+index, request.Coins[index], server, replies[server], index)
 		})
 		for server := range set.Answered.Members() {
 			k.reportLaterOwners(statuses, replies[server].Reports)
@@ -154,6 +157,20 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	} else {
 		e.Start(k.Via)
 	}
+}
+
+// verifyReport returns the report at replyIndex in the reply of server, which is about version and k.statuses[index].
+// An AN with a wrong checksum counts as missing, so that a repair replaces it.
+func (k *Check) verifyReport(
+	index int, version coin.Version, server coin.ServerIndex, reply *wire.Reply, replyIndex int,
+) quorum.Report {
+	report := reply.Reports[replyIndex]
+	//safeguard:false check-finds-wrong-an k.getSeed != nil
+	if k.getSeed != nil && reply.Checksums != nil && report.Record.Generation == version.Generation &&
+		report.HasSettledNumber() {
+		report.HasNumber = reply.Checksums[replyIndex] == k.getSeed(index).DeriveNumber(version, server).DeriveChecksum()
+	}
+	return report
 }
 
 // classifyCoins sets statuses, which start at index start of k.statuses, from the reports of the servers in set.
@@ -247,7 +264,7 @@ func Watch(c *rpc.Caller, claims []Claim, timeout time.Duration, done func([]Coi
 		versions[index] = claim.Version
 	}
 	o, k := startOperation(c, versions, timeout, done)
-	k.getRoot = func(index int) coin.Root { return claims[index].Root }
+	k.getSeed, k.getRoot = nil, func(index int) coin.Root { return claims[index].Root }
 	k.onDone, k.isWatching = func([]CoinStatus) { o.End(nil) }, true
 	k.Advance()
 	return o.Cancel

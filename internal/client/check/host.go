@@ -15,9 +15,7 @@ func NewForHost(
 		versions[index] = coins[index].Version
 	}
 	k := New(c, versions, isStopped, onDone)
-	k.getRoot = func(index int) coin.Root {
-		return coin.ComputeRoot(versions[index], seeds[index].DeriveTokens(versions[index], int(c.Engine.Size)))
-	}
+	k.getSeed = func(index int) *coin.Seed { return &seeds[index] }
 	k.hasMemo = func(index int, memo coin.Memo) bool { return memo == coins[index].Memo }
 	k.TrustsMemos, k.isWatching = true, true
 	return k

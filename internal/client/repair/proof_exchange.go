@@ -16,11 +16,19 @@ const maxProofSendCount = 6
 const maxSingleProofTimeout = 2 * time.Second
 
 // completeTickets presents tickets. If they leave a coin uncovered, it first sends Merkle paths to the issuers that may
-// have its record without the AN. If the proofWindow has no capacity for p, it defers that coin to a later part.
+// have its record without its AN. If the proofWindow has no capacity for p, it defers that coin to a later part.
 func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) {
 	e, window, header := p.run.rpc.Engine, p.run.target.proofWindow, p.header
 	answered := progress.Answered & e.Size.All().Without(p.run.target.server)
 	holdings := p.run.target.scheduler.holdings
+	// One wrong AN voids a box for all its coins. The issuer counts only once a check has found that AN, and so
+	// scheduled its repair.
+	var voided quorum.Set
+	if tickets.unopened != 0 {
+		for _, version := range p.coins {
+			voided |= holdings.FindCoin(version.Coin).UnconfirmedServers & tickets.unopened
+		}
+	}
 	var issuers quorum.Set
 	var provableCoins []coin.ID
 	for index, version := range p.coins {
@@ -29,7 +37,8 @@ func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) 
 			continue
 		}
 		// With fewer such issuers, the coin is spent or has votes, and only a check helps.
-		unconfirmed := holdings.FindCoin(version.Coin).UnconfirmedServers & answered
+		//safeguard:replace voided-box-gets-proofs voided => 0*voided
+		unconfirmed := (holdings.FindCoin(version.Coin).UnconfirmedServers | voided) & answered
 		if unconfirmed.Len() >= missingCount {
 			issuers, provableCoins = issuers|unconfirmed, append(provableCoins, version.Coin)
 		}

@@ -98,7 +98,7 @@ func (t *ticketSet) deriveProofs(scratch *boxScratch, reply *wire.CollectReply, 
 
 // addTickets sets t.tickets and t.shares to the content of the boxes that open under t.proofs and scratch.numbers.
 func (t *ticketSet) addTickets(scratch *boxScratch, reply *wire.CollectReply) {
-	t.tickets = make([]wire.Ticket, 0, len(reply.Tickets))
+	t.tickets, t.unopened = make([]wire.Ticket, 0, len(reply.Tickets)), 0
 	unused := t.size.All().Without(t.shares.Target)
 	context := ticket.BoxContext{Target: t.shares.Target, Epoch: reply.Epoch}
 	for index, boxed := range reply.Tickets {
@@ -121,6 +121,7 @@ func (t *ticketSet) addTickets(scratch *boxScratch, reply *wire.CollectReply) {
 		context.Issuer, context.Process, context.Expiry = boxed.Issuer, boxed.Process, boxed.Expiry
 		mac, share, isValid := context.OpenBox(scratch.boxNumbers, boxed.Box)
 		if !isValid {
+			t.unopened = t.unopened.With(boxed.Issuer)
 			continue
 		}
 		opened := wire.Ticket{Issuer: boxed.Issuer, Expiry: boxed.Expiry, MAC: mac, Omitted: boxed.Omitted}

@@ -22,6 +22,8 @@ type ticketSet struct {
 	// tickets has at most one element for each issuer. An Observer may retain it.
 	tickets []wire.Ticket
 	shares  channel.Shares
+	// unopened holds the issuers whose boxes did not open.
+	unopened quorum.Set
 	// preemptedTime is how long the derivations have waited for a core.
 	preemptedTime time.Duration
 }

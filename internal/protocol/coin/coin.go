@@ -45,6 +45,9 @@ type AuthenticityNumber [16]byte
 // SpendToken authorizes one server to vote for the next owner of a coin version.
 type SpendToken [16]byte
 
+// NumberChecksum is a public digest of an AN, by which a coin's owner verifies the AN that a server stores.
+type NumberChecksum [4]byte
+
 // Domain separation labels. Each hash input has a fixed length and starts with one of them.
 const (
 	labelAuthenticityNumber = iota + 1
@@ -58,6 +61,7 @@ const (
 	labelBoundReplyKey
 	labelTenure
 	labelMemoNonce
+	labelChecksum
 )
 
 // DeriveNumber returns the AN of version on server.
@@ -78,6 +82,12 @@ func (s *Seed) DeriveTokens(version Version, serverCount int) []SpendToken {
 func (n AuthenticityNumber) DeriveToken() SpendToken {
 	key := n.deriveKey(labelSpendToken)
 	return SpendToken(key[:16])
+}
+
+// DeriveChecksum returns the checksum of n.
+func (n AuthenticityNumber) DeriveChecksum() NumberChecksum {
+	key := n.deriveKey(labelChecksum)
+	return NumberChecksum(key[:4])
 }
 
 // BindToRoot returns the form of t in a ballot without a token path. A server accepts it only

@@ -32,7 +32,7 @@ func (s *State) CanIssueTicket() bool { return s.Record.Generation > 0 && !s.Has
 
 // AuthorizeTicket returns ResultPass if s may issue a ticket for generation to
 // the holder of number. root is what number's Merkle path produces, or nil
-// without a path; a server without an AN requires it.
+// without a path. A valid path suffices whatever AN s stores, as for a vote.
 func (s *State) AuthorizeTicket(generation coin.Generation, number coin.AuthenticityNumber, root *coin.Root) Result {
 	//safeguard:replace no-ticket-despite-vote result => s = new(*s); s.HasVote = false; result
 	//safeguard:replace no-ticket-from-fenced-server-2 result => s = new(*s); s.Fenced = false; result
@@ -41,7 +41,7 @@ func (s *State) AuthorizeTicket(generation coin.Generation, number coin.Authenti
 		return result
 	}
 	//safeguard:true ticket-needs-an s.Number.Equal(number)
-	if s.CanIssueTicket() && (s.HasNumber && s.Number.Equal(number) || !s.HasNumber && *root == s.Record.Tag.GetRoot()) {
+	if s.CanIssueTicket() && (s.HasNumber && s.Number.Equal(number) || root != nil && *root == s.Record.Tag.GetRoot()) {
 		return ResultPass
 	}
 	return ResultBadProof

@@ -41,16 +41,18 @@ func TestAuthorizeTicket(t *testing.T) {
 		root     *coin.Root
 		expected Result
 	}{
-		"valid AN":            {passing, number, nil, ResultPass},
-		"invalid AN":          {passing, getNumber(firstRecord), nil, ResultBadProof},
-		"no AN, valid path":   {adopted, number, new(secondRecord.Tag.GetRoot()), ResultPass},
-		"no AN, invalid path": {adopted, coin.AuthenticityNumber{}, new(firstRecord.Tag.GetRoot()), ResultBadProof},
-		"no AN, no path":      {adopted, coin.AuthenticityNumber{}, nil, ResultNoNumber},
-		"vote":                {passing.withVote(thirdRecord), number, nil, ResultTransferPending},
-		"vote, no AN":         {adopted.withVote(thirdRecord), number, new(secondRecord.Tag.GetRoot()), ResultTransferPending},
-		"fence":               {passing.withFence(), number, nil, ResultFenced},
-		"older record":        {makePassing(firstRecord), number, new(secondRecord.Tag.GetRoot()), ResultOlder},
-		"newer record":        {makePassing(thirdRecord), number, new(secondRecord.Tag.GetRoot()), ResultSuperseded},
+		"valid AN":               {passing, number, nil, ResultPass},
+		"invalid AN":             {passing, getNumber(firstRecord), nil, ResultBadProof},
+		"other AN, valid path":   {passing, getNumber(firstRecord), new(secondRecord.Tag.GetRoot()), ResultPass},
+		"other AN, invalid path": {passing, getNumber(firstRecord), new(firstRecord.Tag.GetRoot()), ResultBadProof},
+		"no AN, valid path":      {adopted, number, new(secondRecord.Tag.GetRoot()), ResultPass},
+		"no AN, invalid path":    {adopted, coin.AuthenticityNumber{}, new(firstRecord.Tag.GetRoot()), ResultBadProof},
+		"no AN, no path":         {adopted, coin.AuthenticityNumber{}, nil, ResultNoNumber},
+		"vote":                   {passing.withVote(thirdRecord), number, nil, ResultTransferPending},
+		"vote, no AN":            {adopted.withVote(thirdRecord), number, new(secondRecord.Tag.GetRoot()), ResultTransferPending},
+		"fence":                  {passing.withFence(), number, nil, ResultFenced},
+		"older record":           {makePassing(firstRecord), number, new(secondRecord.Tag.GetRoot()), ResultOlder},
+		"newer record":           {makePassing(thirdRecord), number, new(secondRecord.Tag.GetRoot()), ResultSuperseded},
 	} {
 		if actual := test.state.AuthorizeTicket(2, test.number, test.root); actual != test.expected {
 			t.Errorf("%s: result = %s, expected %s", name, actual, test.expected)

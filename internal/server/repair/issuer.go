@@ -49,7 +49,7 @@ func (i *Issuer) IssueTicket(request *wire.Request, reply *wire.Reply, epoch quo
 	for index, version := range request.Coins {
 		proof, state := &request.Proofs[index], i.Store.Get(version.Coin)
 		var root *coin.Root
-		if proof.Path != nil && !state.HasNumber {
+		if proof.Path != nil {
 			root = new(proof.Path.ComputeRoot(version, i.Self, proof.Number.DeriveToken()))
 		}
 		//safeguard:replace key-share-needs-ticket result => if index == 0 { reply.Share = key.DeriveShare(epoch, version) }; result

@@ -87,6 +87,12 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 			}
 		}
 		c.Reply.Reports[index] = state.Report
+		if c.Request.Op == wire.OpCheck && state.Record.Generation == version.Generation && state.HasSettledNumber() {
+			if c.Reply.Checksums == nil {
+				c.Reply.Checksums = make([]coin.NumberChecksum, len(c.Request.Coins))
+			}
+			c.Reply.Checksums[index] = state.Number.DeriveChecksum()
+		}
 	}
 	if len(awaited) > 0 && len(awaited) == len(unresolved) && v.awaitCertificate(s, c, awaited, hasFastQuorum) {
 		return

@@ -174,6 +174,8 @@ func (a *attacker) buildProof(step *Step, op wire.Op, owner *ownership, server c
 	if op == wire.OpFix && step.Forgery == forgeryWrongNumber {
 		proof.Number = owner.buildWrongNumber(server)
 		a.world.checker.wrongNumbers[proof.Number] = true
+		// Unasked, a wallet finds the AN only in its audit, hours later.
+		a.world.needsManualRepair[getCoinIndex(owner.version.Coin)] = true
 	}
 	return &wire.Request{Op: op, Coins: []coin.Version{owner.version}, Proofs: []wire.Proof{proof}}
 }

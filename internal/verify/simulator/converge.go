@@ -124,20 +124,6 @@ func (p *process) blamesFaultyServer() bool {
 		})
 }
 
-// isUnrepairableByChoice reports whether owner has itself given servers wrong ANs for id,
-// and too few right ones are left for the tickets of a repair.
-func (w *world) isUnrepairableByChoice(id coin.ID, owner *ownership) bool {
-	rightCount, hasWrongNumber := 0, false
-	for _, m := range w.machines {
-		state := &m.history.states[getCoinIndex(id)]
-		if state.HasNumber && state.Number == owner.numbers[m.index] {
-			rightCount++
-		}
-		hasWrongNumber = hasWrongNumber || state.HasNumber && state.Number == owner.buildWrongNumber(m.index)
-	}
-	return hasWrongNumber && rightCount < w.layout.Size.Quorum()
-}
-
 // findProblem says why id has not converged, or returns "".
 func (w *world) findProblem(id coin.ID) string {
 	var owner *ownership
@@ -150,7 +136,7 @@ func (w *world) findProblem(id coin.ID) string {
 		}
 		state := &m.history.states[getCoinIndex(id)]
 		if !isSettled(&state.Report) || owner == nil && state.Record.Generation > 0 ||
-			owner != nil && (!owner.owns(state.Record) || !state.HasNumber && !w.isUnrepairableByChoice(id, owner)) {
+			owner != nil && (!owner.owns(state.Record) || !state.HasNumber || state.Number != owner.numbers[m.index]) {
 			return "does not pass on every server"
 		}
 	}

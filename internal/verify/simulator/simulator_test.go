@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/protocol/replica"
 )
 
@@ -151,10 +152,18 @@ func TestSearchReportsScheduleThatExceedsTimeout(t *testing.T) {
 	}
 }
 
+func TestCoinWithWrongNumbersConverges(t *testing.T) {
+	for _, wrong := range []quorum.Set{s3 | s4, allOf5} {
+		forgery := []Step{
+			collectTickets(allOf5, wrong), wait(settleTime),
+			presentTickets(wrong).forged(forgeryWrongNumber), awaitFixResult("pass"), wait(settleTime),
+		}
+		requireSuccess(t, newTrace("wrong_numbers", 5, forgery...))
+		requireSuccess(t, newTrace("wrong_numbers_and_wipe", 5, append(forgery, wipe(s1))...))
+	}
+}
+
 func TestConvergenceAllowsForDocumentedLimits(t *testing.T) {
-	requireSuccess(t, newTrace("owner_with_wrong_numbers_gets_no_repair", 5,
-		collectTickets(allOf5, allOf5), wait(settleTime),
-		presentTickets(allOf5).forged(forgeryWrongNumber), awaitFixResult("pass"), wait(settleTime), wipe(s1)))
 	requireSuccess(t, newTrace("operators_wipe_a_restored_foreign_disk", 9,
 		crash(crashPower, allOf9), restoreForeign(s4|s7), takeSnapshot(s7, 1), restoreClone(s7), restore(s7, 1)))
 }
