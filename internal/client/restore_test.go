@@ -113,6 +113,32 @@ func TestRestoreFollowsACoinThatACopyRotatesAfterTheScan(t *testing.T) {
 	}
 }
 
+func TestSearchAdoptsNoCoinThatTheWalletSpendsDuringItsCheck(t *testing.T) {
+	f, isChecked := startFakeFleet(t, 1), false
+	script := restoreScript{listed: []coin.ID{5, 6}, serverCount: 20}
+	script.editReport = func(coin.ServerIndex, coin.ID, *quorum.Report) { isChecked = true }
+	f.setRestoreScript(script)
+	err := errors.New("the scan has not ended")
+	f.client.Scan(false, time.Minute, nil, func(_ []coin.Version, scanErr error) { err = scanErr })
+	for deadline := f.now + time.Minute; !isChecked && f.now < deadline; {
+		f.runFor(time.Millisecond)
+	}
+	// While the check waits for the silent servers, the wallet saves and spends coin 5, and then 100 others.
+	f.requireHeldVersions(buildVersion(0, 1))
+	f.client.RunLocked(func(Locked) {
+		for offset := range coin.ID(101) {
+			for _, kind := range []ledger.EntryKind{ledger.EntrySaved, ledger.EntrySent, ledger.EntrySpent} {
+				f.client.engine.Commit([]ledger.Entry{{Kind: kind, Version: buildVersion(5+10*offset, 1)}}, nil)
+			}
+		}
+	})
+	f.runFor(time.Minute)
+	if err != nil {
+		t.Fatalf("the scan ended with %v, expected no error", err)
+	}
+	f.requireHeldVersions(buildVersion(0, 1), buildVersion(6, 1))
+}
+
 func TestRestoreWaitsForAnOwnSuccessorThatIsNotSaved(t *testing.T) {
 	f := startFakeFleet(t, 1)
 	f.setRestoreScript(restoreScript{listed: []coin.ID{5}, serverCount: 24, editReport: func(server coin.ServerIndex, id coin.ID, report *quorum.Report) {

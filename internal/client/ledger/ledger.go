@@ -311,6 +311,7 @@ func (l *Ledger) listOwnedByAge() []coin.ID {
 }
 
 func (l *Ledger) retire(version coin.Version) {
+	l.updateRetirementWatches(version)
 	if _, isHeld := l.find(version); isHeld {
 		l.removeHolding(version.Coin)
 		delete(l.unconfirmedServers, version.Coin)

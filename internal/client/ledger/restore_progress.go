@@ -10,6 +10,8 @@ type restoreState struct {
 	restoredCount int
 	// hasEarlyOffer means that an EntryEarlyOffer was applied.
 	hasEarlyOffer bool
+	// watches holds the running ones. It is not stored.
+	watches []*RetirementWatch
 }
 
 // getRestore returns a copy of the restoreState, or the zero value.

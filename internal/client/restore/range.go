@@ -88,11 +88,13 @@ func (r *scanRange) verifyCandidates(retryCount int, then func()) {
 		then()
 		return
 	}
+	watch := c.Engine.Ledger.StartRetirementWatch(versions)
 	k := check.New(c, versions, func() bool { return s.IsEnded }, func(statuses []check.CoinStatus) {
+		c.Engine.Ledger.StopRetirementWatch(watch)
 		if s.IsEnded {
 			return
 		}
-		switch undecided := r.settleCandidates(statuses); {
+		switch undecided := r.settleCandidates(statuses, watch); {
 		case len(undecided) == 0:
 			r.verifyCandidates(retryCount, then)
 		case retryCount < MaxRecheckCount:
@@ -138,7 +140,8 @@ func (r *scanRange) markCovered() {
 }
 
 // settleCandidates stores the candidates that statuses show as unspent, drops those that they refute, and returns the others.
-func (r *scanRange) settleCandidates(statuses []check.CoinStatus) (undecided []coin.ID) {
+// The replies behind statuses can predate the wallet's own payment of a candidate, which watch then shows.
+func (r *scanRange) settleCandidates(statuses []check.CoinStatus, watch *ledger.RetirementWatch) (undecided []coin.ID) {
 	s, c := r.scan, r.scan.caller
 	var entries []ledger.Entry
 	var allUnconfirmed quorum.Set
@@ -151,6 +154,7 @@ func (r *scanRange) settleCandidates(statuses []check.CoinStatus) (undecided []c
 			r.candidates[status.Coin] = generations[:len(generations)-1]
 			continue
 		case status.Health == check.HealthUnknownCoin || hasIntent || status.Health == check.HealthSpent || c.Engine.Ledger.IsHeld(status.Version):
+		case watch.IsRetired(status.Version):
 		case status.IsUndecided():
 			undecided = append(undecided, status.Coin)
 			continue
