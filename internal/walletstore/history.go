@@ -1,6 +1,7 @@
 package walletstore
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -82,15 +83,22 @@ func (s *Store) FindSummary(id uint64) (*Operation, error) {
 	return s.findOperation(id, transaction.decodeSummary)
 }
 
+// findOperation awaits the end of a commit that is already readable, since an older operation of it may refer to id.
 func (s *Store) findOperation(id uint64, decode operationDecoder) (operation *Operation, err error) {
 	err = s.view(func(t transaction) (err error) {
 		key := buildRowKey(s.number, tableOperation, id)
-		if value := t.rows.Get(key); id <= s.syncedID.Load() && value != nil {
+		if value := t.rows.Get(key); value != nil {
 			operation, err = decode(t, key, value)
 		}
 		return err
 	})
-	return operation, err
+	if operation != nil && id > s.syncedID.Load() {
+		err = cmp.Or(err, s.Sync())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return operation, nil
 }
 
 func (s *Store) findOperations(term string) (operations []*Operation, err error) {
