@@ -6,17 +6,18 @@ import (
 	"example.com/lodestone/wallet"
 )
 
-// Receipt is a result of [Wallet.ReceiveAmount]. Every repeat with its key returns the same one.
+// Receipt is a result of [Wallet.ReceiveAmount]. Every repeat with its key returns the same one,
+// unless the wallet has lost state or has cancelled the Repayment.
 type Receipt struct {
 	// ID is that of the receive in the history.
 	ID int64
 	// State is "paid" if the wallet has kept the price. It is "refunded" if only some coins were saved, and all of
-	// those are in Repayment. It is "withheld" if a coin is uncertain, or if a copy or an earlier state of the wallet
+	// those are in Repayment. It is "withheld" if a copy or an earlier state of the wallet
 	// may have paid the change or refund that is due. Kept then includes that, and the user must settle with the payer.
 	State string
 	// Kept is the amount to credit, once for each idempotency key.
 	Kept int64
-	// Repayment is the change or the refund, or nil. Hand it to the payer.
+	// Repayment is the change or the refund, or nil if there is none or it was cancelled. Hand it to the payer.
 	Repayment *Payment
 }
 
@@ -52,6 +53,8 @@ func buildReceipt(result wallet.TransferResult) (*Receipt, error) {
 		receipt.State = "withheld"
 	case result.Refund != nil:
 		receipt.State, receipt.Repayment = "refunded", convertPayment(result.Refund.ID, result.Refund.Payment)
+	case result.CancelledRepayment != nil && err != nil:
+		receipt.State = "refunded"
 	case err != nil:
 		return nil, err
 	case result.Change != nil:

@@ -29,7 +29,7 @@ func RestoreHost(ctx context.Context, directory string, input io.Reader, options
 
 // RecoverWallet creates the wallet id, unless it exists, and finds its coins on the servers. After [ErrNoQuorum]
 // the wallet has an unfinished restore, which [Host.Run], [Wallet.ResumeRestore] or the same call finishes.
-// An existing wallet is treated as outdated, so a sent coin that its payee has passed on may count as [Operation.Uncertain].
+// An existing, intact wallet gets a [Gap] only if the search finds a transfer that it has forgotten.
 func (h *Host) RecoverWallet(ctx context.Context, id string) (*Wallet, error) {
 	defer h.signalRestore()
 	w, err := h.attemptRecovery(ctx, id)

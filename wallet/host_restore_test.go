@@ -111,3 +111,13 @@ func TestSharedScanFollowsCoinsThatTheOldHostMovesMeanwhile(t *testing.T) {
 		requireEqual(t, "owned count of "+id, w.Balance().Owned, expected)
 	}
 }
+
+func TestRecoveryOfAnIntactWalletCallsAClaimCertain(t *testing.T) {
+	host := createFundedHost(t, createDirectory(), 1, "payer")
+	sent := sendCoins(t, must(host.Wallet("payer")), 1)
+	payee := createTestWallet(t, 0)
+	payee.claimAndRotate(t, sent.Payment)
+	requireError(t, must(payee.Rotate(t.Context(), wallet.RotateRequest{})).Err(), nil)
+	send := must(must(host.RecoverWallet(t.Context(), "payer")).Operation(sent.ID))
+	requireEqual(t, "taken and uncertain amounts", [2]int{send.Taken, send.Uncertain}, [2]int{1, 0})
+}

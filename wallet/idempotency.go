@@ -21,14 +21,16 @@ import (
 // request with that key fails with [ErrKeyReused]. A request that changed nothing
 // does not use up its key, and neither does a receive that saved no coin and left none pending.
 //
-// Every copy of the wallet answers the repeat of a receive with the same outcome, so credit once for each key.
+// Every copy of the wallet answers the repeat of a receive or cancel with the same outcome, or with [OutcomeUncertain]
+// if the coin has moved on, so credit once for each key.
 // IsRepeat does not say whether the first result reached you. After a [Gap], a send or mint under a key
 // that the wallet lacks fails with [ErrOutcomeUnknown]; see [Wallet.GenerateIdempotencyKey].
 //
 // A receive, mint or cancel without a key is stored as unreported until the same request or [Wallet.Resume] has
 // returned its final outcome; see also [Deferral]. Until then, also after a restart, the same request continues it
 // and reports all its coins, with IsRepeat set, as it does for a pending rotate. The repeat of a receive, or
-// of a pending cancel or rotate of named coins, may add a key, and then only that key reports it.
+// of a pending cancel or rotate of named coins, may add a key, and then only that key reports it. A wallet that is restored
+// from an earlier backup knows an added key only if the earlier attempts' ballots have not won.
 const MaxIdempotencyKeySize = 255
 
 // TemporaryKeyPrefix starts the idempotency keys that [Wallet.ListTemporaryOperations] finds.

@@ -114,3 +114,85 @@ func TestOwnPaymentThatACopyReceivedIsNotTakenBack(t *testing.T) {
 	requireOutcomes(t, must(original.Cancel(t.Context(), request)), "[taken]")
 	requireHistoryAddsUp(t, original.Wallet, 1)
 }
+
+func TestRestoredWalletKnowsTheKeyThatAPendingReceiveHasGot(t *testing.T) {
+	payer, original := createTestWallet(t, 1), createTestWallet(t, 0)
+	backup := createBackup(original, wallet.BackupOptions{})
+	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 1)}
+	original.storePendingReceive(t, request)
+	request.IdempotencyKey = "order"
+	original.storePendingReceive(t, request)
+	laterBackup := createBackup(original, wallet.BackupOptions{})
+	requireOutcomes(t, must(original.Receive(t.Context(), request)), "[saved]")
+	requireOutcomes(t, must(restoreBackup(t, backup).Receive(t.Context(), request)), "[saved]")
+	requireOutcomes(t, must(restoreBackup(t, laterBackup).Receive(t.Context(), request)), "[saved]")
+}
+
+// createUnnoticedWin returns a wallet whose receive without a key has won its coin, and is still pending.
+func createUnnoticedWin(t *testing.T) (w *testWallet, backup []byte, request wallet.ReceiveRequest) {
+	payer, w := createTestWallet(t, 1), createTestWallet(t, 0)
+	backup, request.Payment = createBackup(w, wallet.BackupOptions{}), sendAmount(t, payer, 1)
+	w.storePendingReceive(t, request)
+	requireOutcomes(t, must(w.copyDirectory(t).Receive(t.Context(), request)), "[saved]")
+	return w, backup, request
+}
+
+func TestAddedKeyReportsTheWinOfEarlierBallots(t *testing.T) {
+	w, _, request := createUnnoticedWin(t)
+	request.IdempotencyKey = "order"
+	w.storePendingReceive(t, request)
+	requireOutcomes(t, must(w.Receive(t.Context(), request)), "[saved]")
+	requireEqual(t, "gap", w.Gap(), wallet.Gap{})
+}
+
+func TestOneCopyReportsAPendingReceiveWhoseKeyWasReleased(t *testing.T) {
+	payer, original := createTestWallet(t, 1), createTestWallet(t, 0)
+	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 1), IdempotencyKey: "order"}
+	backup, unkeyed := createBackup(original, wallet.BackupOptions{}), wallet.ReceiveRequest{Payment: request.Payment}
+	original.storePendingReceive(t, request)
+	requireError(t, original.ReleaseIdempotencyKey(t.Context(), "order"), nil)
+	laterBackup := createBackup(original, wallet.BackupOptions{})
+	requireOutcomes(t, must(original.Receive(t.Context(), unkeyed)), "[saved]")
+	requireOutcomes(t, must(restoreBackup(t, laterBackup).Receive(t.Context(), unkeyed)), "[already_received]")
+	requireOutcomes(t, must(restoreBackup(t, backup).Receive(t.Context(), request)), "[already_received]")
+}
+
+func TestEveryCopyReportsACancelUnderItsKeyAndNoOther(t *testing.T) {
+	original := createTestWallet(t, 1)
+	id, backup := sendCoins(t, original.Wallet, 1).ID, createBackup(original, wallet.BackupOptions{})
+	cancel := func(w *testWallet, key string) wallet.TransferResult {
+		return must(w.Cancel(t.Context(), wallet.CancelRequest{PaymentID: id, IdempotencyKey: key}))
+	}
+	requireOutcomes(t, cancel(original, "first"), "[saved]")
+	for _, w := range []*testWallet{original, restoreBackup(t, backup)} {
+		requireOutcomes(t, cancel(w, "second"), "[already_received]")
+		requireOutcomes(t, cancel(w, ""), "[already_received]")
+		requireOutcomes(t, cancel(w, "first"), "[saved]")
+	}
+}
+
+func TestRestoredCancelOfACoinThatMovedOnIsUncertain(t *testing.T) {
+	original := createTestWallet(t, 1)
+	request := wallet.CancelRequest{PaymentID: sendCoins(t, original.Wallet, 1).ID, IdempotencyKey: "cancel"}
+	original.runOffline(t, func() {
+		requireOutcomes(t, must(original.Cancel(startShortTimeout(t), request)), "[pending]")
+	})
+	backup := createBackup(original, wallet.BackupOptions{})
+	requireOutcomes(t, must(original.Cancel(t.Context(), request)), "[saved]")
+	for range 2 { // A server that votes for the second rotation has the record of the first.
+		requireOutcomes(t, must(original.Rotate(t.Context(), wallet.RotateRequest{})), "[saved]")
+	}
+	requireOutcomes(t, must(restoreBackup(t, backup).Cancel(t.Context(), request)), "[uncertain]")
+}
+
+func TestOwnPaymentThatACopyReceivedWithASaltIsNotCalledTakenBack(t *testing.T) {
+	original := createTestWallet(t, 2)
+	sent := sendCoins(t, original.Wallet, 2)
+	backup, older := createBackup(original, wallet.BackupOptions{}), openTestWallet(t, original.takeSnapshot(t))
+	receive := wallet.ReceiveRequest{Payment: sent.Payment, Amount: 2, IdempotencyKey: "order"}
+	requireOutcomes(t, must(original.Receive(t.Context(), receive)), "[saved saved]")
+	cancel := wallet.CancelRequest{PaymentID: sent.ID}
+	requireOutcomes(t, must(restoreBackup(t, backup).Cancel(t.Context(), cancel)), "[uncertain uncertain]")
+	requireEqual(t, "saved amount before the search", must(older.Cancel(t.Context(), cancel)).Saved, 0)
+	requireEqual(t, "uncertain amount of the send", must(older.Operation(sent.ID)).Uncertain, 2)
+}

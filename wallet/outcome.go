@@ -25,8 +25,8 @@ const (
 	// OutcomeTaken means that the coin has another owner, and that this receive has not got it.
 	// A mint has this outcome only if it cannot tell whether another ID would be one coin too many.
 	OutcomeTaken Outcome = "taken"
-	// OutcomeUncertain means that the coin has changed owners again since a receive that may have got it. That receive
-	// has lost unless a copy of the wallet, or its forgotten state before a [Gap], has spent the coin.
+	// OutcomeUncertain means that the coin has changed owners again since a receive or cancel that may have got it.
+	// That has lost unless a copy of the wallet, or its forgotten state before a [Gap], has spent the coin.
 	OutcomeUncertain Outcome = "uncertain"
 	// OutcomeInvalid means that the spend tokens do not match the fleet's record, or that a mint's key was replaced.
 	OutcomeInvalid Outcome = "invalid"
@@ -63,6 +63,12 @@ type TransferResult struct {
 	// Change and Refund are nil unless the receive has paid them. Every repeat returns the same one.
 	Change *Repayment `json:"change,omitempty"`
 	Refund *Repayment `json:"refund,omitempty"`
+	// CancelledRepayment replaces Change or Refund once [Wallet.Cancel] has been called for any of its coins.
+	// It has no Payment, and Kept does not include it. If the payer is still owed its Amount, send that.
+	CancelledRepayment *Repayment `json:"cancelled_repayment,omitempty"`
+	// SettledReceives holds the all-or-nothing receives that a resume has finished. The counts omit them,
+	// because only a repeat of each returns its result and its change or refund.
+	SettledReceives []OperationID `json:"settled_receives,omitempty"`
 	// IsWithheld means that change or a refund is due, and that the receive has paid none because a copy or
 	// an earlier state of the wallet may have. Kept then includes it. Settle with the payer.
 	IsWithheld bool `json:"is_withheld,omitempty"`
@@ -92,6 +98,9 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 	}
 	for _, id := range stored.Unreported {
 		result.Unreported = append(result.Unreported, OperationID(id))
+	}
+	for _, id := range stored.Settled {
+		result.SettledReceives = append(result.SettledReceives, OperationID(id))
 	}
 	counts := [...]*int{
 		operation.StatusSaved: &result.Saved, operation.StatusAdopted: &result.AlreadyReceived,
@@ -169,7 +178,7 @@ func (r TransferResult) findCoinError() error {
 		return buildQuorumError(describe(r.Pending)+" are pending", r.cause, "the transfer is stored")
 	case r.Uncertain > 0:
 		return fmt.Errorf("%w: %s have another owner, and the servers no longer show whether this "+
-			"receive got them first; it did only if a copy or an earlier state of this wallet has spent them",
+			"request got them first; it did only if a copy or an earlier state of this wallet has spent them",
 			ErrOutcomeUnknown, describe(r.Uncertain))
 	case r.Taken > 0:
 		return fmt.Errorf("%w: %s have another owner", ErrSpent, describe(r.Taken))

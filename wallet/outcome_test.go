@@ -143,7 +143,8 @@ func TestPaymentThatACopyCancelledIsNotClaimed(t *testing.T) {
 	requireEqual(t, "claimed count", must(rolledBack.Check(t.Context(), wallet.CheckRequest{})).Claimed, 0)
 	for _, w := range []*testWallet{rolledBack, restoreBackup(t, backup)} {
 		requireEqual(t, "taken-back count", must(w.Operation(sent.ID)).Saved, 2)
-		requireOutcomes(t, must(w.Cancel(t.Context(), wallet.CancelRequest{PaymentID: sent.ID})), "[saved saved]")
+		requireOutcomes(t, must(w.Cancel(t.Context(), wallet.CancelRequest{PaymentID: sent.ID})),
+			"[already_received already_received]")
 		requireHistoryAddsUp(t, w.Wallet, 3)
 		requireEqual(t, "number of restore operations", countOperations(w.Wallet, wallet.KindRestore), 1)
 	}

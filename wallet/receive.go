@@ -3,7 +3,6 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"example.com/lodestone/internal/client/operation"
@@ -24,7 +23,8 @@ type ReceiveRequest struct {
 	// AllOrNothing keeps the payment only if every coin is saved. Otherwise the result has the others as its Refund.
 	AllOrNothing bool
 	// RestoreID is optional: the [Gap.RestoreID] that was current when the caller created IdempotencyKey.
-	// It matters to a receive that may pay change or a refund, as it does to a send.
+	// It matters to a receive that may pay change or a refund, as it does to a send. Without it, a wallet that has
+	// had a gap reports a coin that has moved on as [OutcomeUncertain].
 	RestoreID RestoreID
 	// IdempotencyKey is optional; see [MaxIdempotencyKeySize]. Without one, a retry gets [OutcomeAlreadyReceived]
 	// once any call has reported the final outcome.
@@ -68,9 +68,8 @@ func (w *Wallet) runReceive(ctx context.Context, request ReceiveRequest, peer *o
 		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
 		IsAllOrNothing: isAllOrNothing, Price: request.Amount, MaxCoins: max(MaxChangeCoins, len(offers)),
 	}, request.Deferral)
-	// After a cancellation or a timeout, the receive may be stored.
-	isAbandoned := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
-	if isAllOrNothing && (isAbandoned || result.Pending > 0) {
+	// After an error, such as a cancellation or a failed read, the receive may be stored.
+	if isAllOrNothing && (result.Pending > 0 || err != nil && w.client.HasReservations()) {
 		w.requestSettlement()
 	}
 	return result, err

@@ -70,9 +70,16 @@ func (w *Wallet) addRepayment(result *TransferResult, stored operation.Result) {
 	if send == nil {
 		return
 	}
-	repayment := &Repayment{ID: OperationID(send.ID), Payment: w.derivePayment(send.Coins)}
-	repayment.Amount = repayment.Payment.Amount()
+	repayment := &Repayment{ID: OperationID(send.ID)}
+	for _, amount := range send.SumAmounts() {
+		repayment.Amount += amount
+	}
 	result.Kept -= repayment.Amount
+	if !send.IsAddressed() && (stored.IsCancelling || send.StatusCounts[operation.StatusSaved] > 0) {
+		result.CancelledRepayment = repayment
+		return
+	}
+	repayment.Payment = w.derivePayment(send.Coins)
 	w.sends.addOffers(repayment.Payment.buildOffers())
 	if send.Repayment.State == operation.RepaymentChange {
 		result.Change = repayment

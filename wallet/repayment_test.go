@@ -2,6 +2,7 @@ package wallet_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -53,4 +54,78 @@ func TestForgedPaymentOfAReservedCoinWithholdsNoChange(t *testing.T) {
 	requireEqual(t, "received change", change.Saved, 5)
 	must(payee.Check(t.Context(), wallet.CheckRequest{}))
 	requireHistoryAddsUp(t, payee.Wallet, 20)
+}
+
+// storePendingReceive stores request in w, and sends none of its ballots.
+func (w *testWallet) storePendingReceive(t *testing.T, request wallet.ReceiveRequest) {
+	t.Helper()
+	w.runOffline(t, func() {
+		requireEqual(t, "pending amount", must(w.Receive(startShortTimeout(t), request)).Pending, request.Payment.Amount())
+	})
+}
+
+// claimAndRotate receives payment and rotates its coins. The servers then have a record of the claim, not only votes.
+func (w *testWallet) claimAndRotate(t *testing.T, payment *wallet.Payment) {
+	t.Helper()
+	var request wallet.RotateRequest
+	for _, item := range receivePayment(t, w.Wallet, payment).Coins {
+		request.Coins = append(request.Coins, item.ID)
+	}
+	requireError(t, must(w.Rotate(t.Context(), request)).Err(), nil)
+}
+
+// createPendingOverpayment returns a payee with a pending receive of 5 coins for a price of 4.
+func createPendingOverpayment(t *testing.T) (payer, payee *testWallet, request wallet.ReceiveRequest) {
+	payer, payee = createTestWallet(t, 5), createTestWallet(t, 0)
+	request = wallet.ReceiveRequest{Payment: sendAmount(t, payer, 5), Amount: 4, IdempotencyKey: "order"}
+	payee.storePendingReceive(t, request)
+	return payer, payee, request
+}
+
+func TestRestoredReceiveRefundsNoPaymentThatItsOriginalHasKept(t *testing.T) {
+	for _, isClaimedByPayer := range []bool{false, true} {
+		payer, original, request := createPendingOverpayment(t)
+		backup, claimant := createBackup(original, wallet.BackupOptions{}), original
+		if isClaimedByPayer {
+			claimant = payer
+		}
+		claimant.claimAndRotate(t, must(original.Receive(t.Context(), request)).Change.Payment)
+		restored := restoreBackup(t, backup)
+		requireError(t, restored.AcknowledgeGap(restored.Gap().RestoreID), nil)
+		result := must(restored.Receive(t.Context(), request))
+		requireEqual(t, "refund, IsWithheld and uncertain amount",
+			fmt.Sprint(result.Refund, result.IsWithheld, result.Uncertain), "<nil> true 1")
+	}
+}
+
+func TestMovedWalletRefundsAfterACoinHasMovedOn(t *testing.T) {
+	payer, payee, request := createPendingOverpayment(t)
+	first := []wallet.CoinID{getFirstCoin(payer.Wallet)}
+	requireOutcomes(t, must(payer.Cancel(t.Context(), wallet.CancelRequest{Coins: first})), "[saved]")
+	for range 2 { // A server that votes for the second rotation has the record of the first.
+		requireOutcomes(t, must(payer.Rotate(t.Context(), wallet.RotateRequest{Coins: first})), "[saved]")
+	}
+	moved := openTestWallet(t, payee.takeSnapshot(t))
+	requireError(t, moved.ConfirmMove(), nil)
+	result := must(moved.Receive(t.Context(), request))
+	requireError(t, result.Err(), wallet.ErrSpent)
+	requireEqual(t, "received refund", receivePayment(t, payer.Wallet, result.Refund.Payment).Saved, 4)
+}
+
+func TestRepeatReturnsNoCancelledChange(t *testing.T) {
+	_, payee, request := createPendingOverpayment(t)
+	requireEqual(t, "number of settled receives", len(must(payee.Resume(t.Context())).SettledReceives), 1)
+	requireCancelledChange := func() {
+		t.Helper()
+		result := must(payee.Receive(startShortTimeout(t), request))
+		requireEqual(t, "change and kept amount", fmt.Sprint(result.Change, result.Kept), "<nil> 4")
+		requireEqual(t, "cancelled change", *result.CancelledRepayment,
+			wallet.Repayment{ID: must(payee.Operation(result.ID)).RepaymentID, Amount: 1})
+	}
+	payee.runOffline(t, func() {
+		requireOutcomes(t, must(payee.Cancel(startShortTimeout(t), wallet.CancelRequest{All: true})), "[pending]")
+		requireCancelledChange()
+	})
+	requireOutcomes(t, must(payee.Cancel(t.Context(), wallet.CancelRequest{All: true})), "[saved]")
+	requireCancelledChange()
 }

@@ -63,7 +63,8 @@ func TestRestoredCancelCallsOnlyAProvenClaimCertain(t *testing.T) {
 	requireError(t, must(shop.Rotate(t.Context(), wallet.RotateRequest{Coins: must(payer.Operation(cancelled.ID)).Coins})).Err(), nil)
 
 	restored := must(restoreHost(t, backup).Wallet("payer"))
-	requireOutcomes(t, must(restored.Resume(t.Context())), "[taken taken]")
+	resumed := must(restored.Resume(t.Context()))
+	requireEqual(t, "taken and uncertain amounts of the cancel", fmt.Sprint(resumed.Taken, resumed.Uncertain), "1 1")
 	must(restored.ResumeRestore(t.Context(), nil))
 	for id, expected := range map[wallet.OperationID]string{cancelled.ID: "1 1 false", claimed.ID: "1 0 true"} {
 		send := must(restored.Operation(id))

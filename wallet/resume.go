@@ -12,7 +12,8 @@ import (
 // operation that it finishes, that a call with a [Deferral] last returned as pending, and of each unreported mint,
 // and the pending coins of the others. An operation without an idempotency key is reported once: Resume omits
 // it if a concurrent call reports it, and otherwise the same request is new afterwards.
-// It stores the change or refund of an all-or-nothing receive, but leaves the report of that to its repeat.
+// It stores the change or refund of an all-or-nothing receive, but leaves the report of that to its repeat;
+// see [TransferResult.SettledReceives].
 func (w *Wallet) Resume(ctx context.Context) (TransferResult, error) { return w.resume(ctx, false) }
 
 // ResumeDeferred is [Wallet.Resume] under the rules of a [Deferral].

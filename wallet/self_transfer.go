@@ -22,7 +22,8 @@ type CancelRequest struct {
 
 // Cancel takes back sent coins, which voids their payment. A coin that a payee claimed first has
 // [OutcomeTaken], also if this wallet's Receive was that payee. A coin of PaymentID that an earlier cancel
-// took back has [OutcomeSaved]. The errors to expect are [ErrNotFound] for PaymentID and [ErrNotOwned] for Coins.
+// took back has [OutcomeAlreadyReceived], unless this call repeats that cancel; see [MaxIdempotencyKeySize].
+// The errors to expect are [ErrNotFound] for PaymentID and [ErrNotOwned] for Coins.
 func (w *Wallet) Cancel(ctx context.Context, request CancelRequest) (TransferResult, error) {
 	selectors := []bool{request.PaymentID != 0, len(request.Coins) > 0, request.All}
 	if len(slices.DeleteFunc(selectors, func(isSet bool) bool { return !isSet })) != 1 {

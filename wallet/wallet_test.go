@@ -142,7 +142,7 @@ func TestCancelOfOldPaymentLeavesLaterPaymentOfSameCoin(t *testing.T) {
 	cancel := wallet.CancelRequest{PaymentID: must(payer.Send(t.Context(), wallet.SendRequest{Count: 1})).ID}
 	requireError(t, must(payer.Cancel(t.Context(), cancel)).Err(), nil)
 	later := must(payer.Send(t.Context(), wallet.SendRequest{Count: 1}))
-	requireError(t, must(payer.Cancel(t.Context(), cancel)).Err(), nil)
+	requireError(t, must(payer.Cancel(t.Context(), cancel)).Err(), wallet.ErrAlreadyReceived)
 	requireError(t, must(payee.Receive(t.Context(), wallet.ReceiveRequest{Payment: later.Payment})).Err(), nil)
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/client/transfer"
 	"example.com/lodestone/internal/protocol/coin"
 )
 
@@ -14,6 +15,9 @@ type (
 	InexactError   = ledger.InexactError
 	CoinCountError = ledger.CoinCountError
 )
+
+// Requester describes the request to which new intents belong. Package transfer documents it.
+type Requester = transfer.Requester
 
 // Errors of a selection by amount.
 var (
@@ -56,19 +60,22 @@ func (l Locked) SelectAmount(order Order) ([]coin.Version, error) {
 }
 
 // IsReserved reports whether the wallet holds exactly version as reserved, and has no transfer that can spend it.
-// Anyone can offer it with other spend tokens, which the servers refuse.
 func (l Locked) IsReserved(version coin.Version) bool {
 	holding, _ := l.client.engine.Ledger.GetHolding(version.Coin)
-	isBeingSpent := l.HasIntent(version) && l.CheckOffer(Offer{Version: version}) == nil
-	return holding.Version == version && holding.IsReserved && !isBeingSpent
+	return holding.Version == version && holding.IsReserved && !l.IsBeingSpent(version)
+}
+
+// IsBeingSpent reports whether a pending transfer has the spend tokens of the wallet's own version.
+// Anyone can offer it with other spend tokens, which the servers refuse.
+func (l Locked) IsBeingSpent(version coin.Version) bool {
+	return l.HasIntent(version) && l.CheckOffer(Offer{Version: version}) == nil
 }
 
 // ReceiveReserving is Receive that reserves the held versions, atomically with its new intents if it has any.
-// With mayRepay, a copy of the wallet that uses the same key gets other memos.
-func (l Locked) ReceiveReserving(offers []Offer, held []coin.Version, key string, mayRepay bool, timeout time.Duration,
+func (l Locked) ReceiveReserving(offers []Offer, held []coin.Version, requester Requester, timeout time.Duration,
 	done func([]TransferResult, error),
 ) Cancel {
-	return l.client.transfers.ReceiveReserving(offers, held, key, mayRepay, timeout, done)
+	return l.client.transfers.ReceiveReserving(offers, held, requester, timeout, done)
 }
 
 // EndReservations marks the reserved versions sent as sent, and makes those of released spendable, in one write.

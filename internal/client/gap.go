@@ -67,6 +67,11 @@ func (c *Client) SelectRotation(versions []coin.Version, namesCoins, hasConsent 
 	return c.engine.Ledger.SelectRotation(versions, namesCoins, hasConsent)
 }
 
+// SelectRotation is Client.SelectRotation.
+func (l Locked) SelectRotation(versions []coin.Version, namesCoins, hasConsent bool) ([]coin.Version, error) {
+	return l.client.engine.Ledger.SelectRotation(versions, namesCoins, hasConsent)
+}
+
 // commitIfOpen commits the result of buildEntries, unless c is closed.
 func (c *Client) commitIfOpen(buildEntries func(*ledger.Ledger) ([]Entry, error)) error {
 	c.engine.Lock()

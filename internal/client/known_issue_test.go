@@ -70,7 +70,7 @@ func TestPendingReceiveIsUncertainOnceASaltedCoinIsRotated(t *testing.T) {
 		f.client.RunLocked(func(locked Locked) { locked.Receive(buildOffers(id, 1), "first", 0, ignoreResults) })
 		f.runFor(time.Second)
 		f.client.RunLocked(func(locked Locked) {
-			locked.ReceiveReserving(buildOffers(id, 2), nil, "second", mayRepay, 0, ignoreResults)
+			locked.ReceiveReserving(buildOffers(id, 2), nil, Requester{Key: "second", MayRepay: mayRepay}, 0, ignoreResults)
 		})
 		f.runFor(time.Second)
 		f.client.Rotate([]coin.ID{id}, 0, 0, ignoreResults)

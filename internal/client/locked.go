@@ -23,6 +23,9 @@ func (l Locked) IsHeld(version coin.Version) bool {
 	return isHeld && holding.Version == version
 }
 
+// GetHolding is Client.GetHolding.
+func (l Locked) GetHolding(id coin.ID) (Holding, bool) { return l.client.engine.Ledger.GetHolding(id) }
+
 // IsCredited reports whether version is held or was recently retired.
 func (l Locked) IsCredited(version coin.Version) bool {
 	return l.client.engine.Ledger.IsCredited(version)
@@ -67,6 +70,16 @@ func (l Locked) Receive(offers []Offer, key string, timeout time.Duration, done 
 // Rotate is Client.Rotate. key is as for Receive.
 func (l Locked) Rotate(ids []coin.ID, key string, timeout time.Duration, done func([]TransferResult, error)) Cancel {
 	return l.client.transfers.Rotate(ids, 0, key, timeout, done)
+}
+
+// ReassignIntents makes the pending intents that spend versions belong to the Key of requester, or to none.
+// It does not wait for the sync. The only error is that of a closed wallet.
+func (l Locked) ReassignIntents(versions []coin.Version, requester Requester) error {
+	if err := l.client.engine.GetCloseError(); err != nil {
+		return err
+	}
+	l.client.transfers.ReassignIntents(versions, requester)
+	return nil
 }
 
 // BuildMemoMatcher returns a function that reports whether a transfer under the idempotency key gave version its memo.

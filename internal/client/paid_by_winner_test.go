@@ -31,7 +31,7 @@ func TestPendingReceiveIsTakenOnceTheWinnerHasPaidTheWallet(t *testing.T) {
 		f.client.RunLocked(func(locked Locked) { locked.Receive(buildOffers(7, 1), "first", 0, ignoreResults) })
 		f.runFor(time.Second)
 		f.client.RunLocked(func(locked Locked) {
-			locked.ReceiveReserving(buildOffers(7, 2), nil, "second", mayRepay, 0, ignoreResults)
+			locked.ReceiveReserving(buildOffers(7, 2), nil, Requester{Key: "second", MayRepay: mayRepay}, 0, ignoreResults)
 		})
 		f.runFor(5 * time.Minute)
 		f.requireOwnedCount(2)

@@ -28,10 +28,10 @@ func (f *fakeFleet) receiveUnderKey(editVote func(server coin.ServerIndex, reply
 	for deadline := f.now + time.Minute; results == nil && f.now < deadline; {
 		f.runFor(fakeRoundTrip)
 	}
-	if len(results) != 1 || results[0].Outcome != OutcomeSaved {
-		f.t.Fatalf("the results are %+v, expected one saved coin", results)
+	holding, isHeld := f.client.GetHolding(9)
+	if len(results) != 1 || !isHeld {
+		f.t.Fatalf("the results are %+v, expected one held coin", results)
 	}
-	holding, _ := f.client.GetHolding(9)
 	return holding
 }
 
@@ -55,6 +55,16 @@ func TestDuplicatedBallotRestoresNoCoin(t *testing.T) {
 	}
 }
 
+// showForgottenRecord is showRecord for the record that a forgotten receive under the key of receiveUnderKey created.
+func (f *fakeFleet) showForgottenRecord(reply *wire.Reply, wasSpent bool) {
+	showRecord(reply, wasSpent)
+	seed, record := &f.client.engine.Config.Seed, &reply.Reports[0].Record
+	created := coin.Version{Coin: 9, Generation: record.Generation}
+	memo := coin.NewLabeler(seed.DeriveFindKey()).BuildMemo(9, seed.DeriveMemoKey("order").DeriveNonce(created))
+	seed.SetTenure(&memo, created, coin.Tenure{IsExact: true})
+	record.Tag = coin.BuildTag(record.Tag.GetRoot(), memo)
+}
+
 func TestKeyedReceiveDuringASearchIsRestoredUnlessItsRecordIsNew(t *testing.T) {
 	const lossDuration = 3 * time.Second
 	for _, test := range []struct {
@@ -67,13 +77,17 @@ func TestKeyedReceiveDuringASearchIsRestoredUnlessItsRecordIsNew(t *testing.T) {
 		{name: "new record after a query", editVote: func(_ *fakeFleet, _ coin.ServerIndex, reply *wire.Reply) {
 			showRecord(reply, false)
 		}},
-		{name: "earlier record, lost replies", isRestored: true, losesVotes: true,
+		{name: "new record, lost replies", losesVotes: true,
 			editVote: func(_ *fakeFleet, _ coin.ServerIndex, reply *wire.Reply) { showRecord(reply, true) }},
-		{name: "earlier record, which 12 servers lacked or deny", isRestored: true,
-			editVote: func(_ *fakeFleet, server coin.ServerIndex, reply *wire.Reply) { showRecord(reply, server >= 12) }},
+		{name: "earlier record, lost replies", isRestored: true, losesVotes: true,
+			editVote: func(f *fakeFleet, _ coin.ServerIndex, reply *wire.Reply) { f.showForgottenRecord(reply, true) }},
+		{name: "earlier record, which 12 servers lacked and 1 denies", isRestored: true,
+			editVote: func(f *fakeFleet, server coin.ServerIndex, reply *wire.Reply) {
+				f.showForgottenRecord(reply, server >= 13)
+			}},
 		{name: "earlier record, the search ends first", isRestored: true, losesVotes: true,
 			editVote: func(f *fakeFleet, _ coin.ServerIndex, reply *wire.Reply) {
-				showRecord(reply, true)
+				f.showForgottenRecord(reply, true)
 				f.AfterFunc(0, func() { _ = f.client.FinishRestore() }) // No coin is undecided.
 			}},
 	} {
@@ -87,9 +101,10 @@ func TestKeyedReceiveDuringASearchIsRestoredUnlessItsRecordIsNew(t *testing.T) {
 		if holding.IsRestored != test.isRestored {
 			t.Errorf("%s: IsRestored is %t, expected %t", test.name, holding.IsRestored, test.isRestored)
 		}
+		// A forgotten transfer shows that the wallet is not the newest copy.
 		f.client.ConfirmMove()
-		if count := f.client.GetBalance().Restored; count != 0 {
-			t.Errorf("%s: %d coins are restored after a confirmed move, expected 0", test.name, count)
+		if count := f.client.GetBalance().Restored; (count > 0) != test.isRestored {
+			t.Errorf("%s: %d coins are restored after the confirmation of a move", test.name, count)
 		}
 	}
 }

@@ -28,16 +28,29 @@ func (r *rejectionRecorder) Append(entries []Entry, done func(error)) {
 }
 
 func TestReceiveOfACoinThatMovedOnIsUncertainOnlyIfItCanHaveWon(t *testing.T) {
+	acknowledgeGap := func(c *Client) {
+		if err := c.AcknowledgeGap(1); err != nil {
+			t.Fatal(err)
+		}
+	}
 	for name, test := range map[string]struct {
 		key                 string
 		hasGap, isRestarted bool
-		outage              time.Duration
-		generation          coin.Generation
-		expected            ledger.Fate
+		// endGap, unless it is nil, follows the gap 1, which has CauseCopy.
+		endGap     func(*Client)
+		restoreID  RestoreID
+		outage     time.Duration
+		generation coin.Generation
+		expected   ledger.Fate
 	}{
-		"old payment":                 {key: "order", generation: 3},
-		"old payment in a gap":        {hasGap: true, generation: 3},
-		"key in a gap":                {key: "order", hasGap: true, generation: 3, expected: FateUncertain},
+		"old payment":                    {key: "order", generation: 3},
+		"old payment in a gap":           {hasGap: true, generation: 3},
+		"key in a gap":                   {key: "order", hasGap: true, generation: 3, expected: FateUncertain},
+		"key after a gap":                {key: "order", hasGap: true, endGap: acknowledgeGap, generation: 3, expected: FateUncertain},
+		"key that is newer than the gap": {key: "order", hasGap: true, restoreID: 1, generation: 3},
+		"key after a move":               {key: "order", hasGap: true, endGap: (*Client).ConfirmMove, generation: 3},
+		"key after a gap and a move": {key: "order", hasGap: true, generation: 3, expected: FateUncertain,
+			endGap: func(c *Client) { acknowledgeGap(c); c.BeginGap(2, ledger.CauseCopy); c.ConfirmMove() }},
 		"short outage":                {outage: time.Second, generation: 3},
 		"long outage":                 {outage: time.Minute, generation: 3, expected: FateUncertain},
 		"restart":                     {isRestarted: true, generation: 3, expected: FateUncertain},
@@ -60,10 +73,15 @@ func TestReceiveOfACoinThatMovedOnIsUncertainOnlyIfItCanHaveWon(t *testing.T) {
 			return f.now >= outageEnd
 		}
 		if test.hasGap {
-			f.client.BeginGap(1, ledger.CauseRestore)
+			f.client.BeginGap(1, ledger.CauseCopy)
+		}
+		if test.endGap != nil {
+			test.endGap(f.client)
+			restart()
 		}
 		f.client.RunLocked(func(locked Locked) {
-			locked.Receive(buildOffers(7, 1), test.key, 0, func([]TransferResult, error) {})
+			requester := Requester{Key: test.key, RestoreID: test.restoreID}
+			locked.ReceiveReserving(buildOffers(7, 1), nil, requester, 0, func([]TransferResult, error) {})
 		})
 		if test.isRestarted {
 			restart()

@@ -628,7 +628,7 @@ components:
         decimals: {type: integer, minimum: 0, maximum: 8}
     Repayment:
       type: object
-      description: Change or a refund, to hand to the payer. It is a send like any other, and whoever has its text can take the coins.
+      description: Change or a refund, to hand to the payer. It is a send like any other, and whoever has its text can take the coins. Once it is cancelled, it is the result's `cancelled_repayment`, and has no text.
       required: [id, amount]
       properties:
         id: {$ref: "#/components/schemas/OperationID"}
@@ -777,7 +777,7 @@ components:
         taken: {$ref: "#/components/schemas/Count"}
         already_received: {$ref: "#/components/schemas/Count"}
         invalid: {$ref: "#/components/schemas/Count"}
-        uncertain: {type: integer, minimum: 0, description: "Of a send's `saved` and `taken`, the coins of which a restored wallet cannot tell whether they were claimed or taken back. Of a receive's `taken`, those with the outcome `uncertain`."}
+        uncertain: {type: integer, minimum: 0, description: "Of a send's `saved` and `taken`, the coins of which a restored wallet cannot tell whether they were claimed or taken back. Of a receive's or cancel's `taken`, those with the outcome `uncertain`."}
         balance_change: {type: integer}
         claim_time: {type: string, format: date-time}
         coins: {type: array, maxItems: 100, description: The first 100 coins., items: {$ref: "#/components/schemas/CoinID"}}
@@ -848,11 +848,13 @@ components:
         pending: {$ref: "#/components/schemas/Count"}
         taken: {$ref: "#/components/schemas/Count"}
         invalid: {$ref: "#/components/schemas/Count"}
-        uncertain: {type: integer, minimum: 0, description: "The coins that this receive may have got, and that a copy or an earlier state of the wallet has then spent."}
+        uncertain: {type: integer, minimum: 0, description: "The coins that this receive or cancel may have got, and that a copy or an earlier state of the wallet has then spent."}
         kept: {type: integer, minimum: 1, description: "What a receive with `amount` or `all_or_nothing` has added for good: `saved`, less `change` or `refund`."}
         change: {$ref: "#/components/schemas/Repayment"}
         refund: {$ref: "#/components/schemas/Repayment"}
-        is_withheld: {type: boolean, description: "The receive has paid no change or refund, because a coin is uncertain, or because a copy or an earlier state of the wallet may have paid it."}
+        cancelled_repayment: {$ref: "#/components/schemas/Repayment"}
+        settled_receives: {type: array, items: {$ref: "#/components/schemas/OperationID"}, description: "The receives with `amount` or `all_or_nothing` that a resume has finished. The counts omit them, and a repeat of each returns its result."}
+        is_withheld: {type: boolean, description: "The receive has paid no change or refund, because a copy or an earlier state of the wallet may have paid it."}
         unit: {$ref: "#/components/schemas/Unit"}
         coins: {type: array, items: {$ref: "#/components/schemas/CoinOutcome"}}
 

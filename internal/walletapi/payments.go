@@ -180,7 +180,7 @@ func (c *call) receivePayment() (wallet.TransferResult, error) {
 	var err error
 	if amount > 0 && c.request.URL.Query().Has(requiredCountParameter) {
 		err = buildRequestError("both %s and %s are set, expected one of them", amountParameter, requiredCountParameter)
-	} else if amount > 0 || isAllOrNothing {
+	} else {
 		request.RestoreID, err = c.getRestoreID()
 	}
 	if err == nil {

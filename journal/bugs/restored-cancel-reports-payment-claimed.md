@@ -23,3 +23,5 @@ So does a won transfer that still lacks 13 ANs, which has no test.
 
 The same tester noted both. `check` and `repair` printed "claimed by the payee" for a coin that the history marks `uncertain`, and now print "claimed, or taken back after the backup" during a restore.
 `history --limit 0 --json` omitted `restore_unfinished`. `unfinished_restore.txtar` shows both.
+
+**Later.** The restored cancel now [reports `uncertain`](second-cancel-reports-spent-coins-saved.md) too.

@@ -20,7 +20,7 @@ type request struct {
 	price int
 	// isForged means that text has wrong spend tokens.
 	isForged bool
-	// mayBeForgotten means that the coins may have moved on, and that the wallet's open gap may hide this key.
+	// mayBeForgotten means that the coins may have moved on, and that the wallet's gap may hide this key.
 	mayBeForgotten bool
 
 	// id and outcomes hold what the wallet has answered, without the pending outcomes.
@@ -84,18 +84,12 @@ func (m *paymentModel) recordAnswer(r *request, result wallet.TransferResult) er
 		switch winner := m.winners[item.ID]; {
 		case winner == nil:
 			m.winners[item.ID] = r
-		case r.sharesKey(winner), r.isCancel() && m.isTakenBack(item.ID, winner.walletIndex):
+		case r.sharesKey(winner):
 		default:
 			return fmt.Errorf("coin %d is saved, also by %v", item.ID, winner)
 		}
 	}
 	return nil
-}
-
-// isTakenBack reports whether the payer must show coin id, which went to wallet ownerIndex, as
-// cancelled. A restored payer cannot tell a lost receive of its own payment from a lost cancel.
-func (m *paymentModel) isTakenBack(id wallet.CoinID, ownerIndex int) bool {
-	return ownerIndex == m.payerIndex && (m.isRestored[ownerIndex] || m.winners[id] != nil && m.winners[id].isCancel())
 }
 
 // listAllowedOutcomes returns the final outcomes that r may have for coin id. There is one, except after a restore or for a forged payment.
@@ -112,14 +106,11 @@ func (m *paymentModel) listAllowedOutcomes(r *request, id wallet.CoinID) []walle
 		return []wallet.Outcome{wallet.OutcomeTaken}
 	case winner == nil && !m.isRestored[r.walletIndex]:
 		return nil // The wallet got the coin, and no request says so.
-	case r.isCancel() && m.isRestored[r.walletIndex]:
-		if winner != nil && !winner.isCancel() {
-			return []wallet.Outcome{wallet.OutcomeSaved, wallet.OutcomeAlreadyReceived, wallet.OutcomeTaken}
-		}
-		return []wallet.Outcome{wallet.OutcomeSaved, wallet.OutcomeAlreadyReceived}
-	case r.sharesKey(winner), r.isCancel() && winner.isCancel():
+	case r.sharesKey(winner):
 		return []wallet.Outcome{wallet.OutcomeSaved}
-	case r.isCancel():
+	case r.isCancel() && m.isRestored[r.walletIndex] && (winner == nil || !winner.isCancel()):
+		return []wallet.Outcome{wallet.OutcomeAlreadyReceived, wallet.OutcomeTaken}
+	case r.isCancel() && !winner.isCancel():
 		return []wallet.Outcome{wallet.OutcomeTaken}
 	default:
 		return []wallet.Outcome{wallet.OutcomeAlreadyReceived}

@@ -135,6 +135,12 @@ func newResumeCommand() *cobra.Command {
 }
 
 func writeTransfer(text *bytes.Buffer, verb string, result wallet.TransferResult) {
+	for _, id := range result.SettledReceives {
+		fmt.Fprintf(text, "Finished receive %d. Repeat its command for the result, and for any change or refund.\n", id)
+	}
+	if len(result.SettledReceives) > 0 && len(result.Coins) == 0 {
+		return
+	}
 	unit := result.Unit
 	fmt.Fprintf(text, "%s %s of %s", verb, unit.FormatNumber(result.Saved), unit.FormatAmount(result.SumAmount()))
 	if result.IsRepeat {

@@ -184,11 +184,11 @@ func (s *CoinStatus) BuildAdoption(e *engine.Engine) (ledger.Entry, bool) {
 	return entry, true
 }
 
-// BuildRemoval returns the entry that removes the spent coin. During a restore, a coin that has moved
+// BuildRemoval returns the entry that removes the spent coin. During the search of a gap, a coin that has moved
 // on from its next owner may have been taken back and spent by the wallet that wrote the backup.
 func (s *CoinStatus) BuildRemoval(l *ledger.Ledger) ledger.Entry {
 	entry := ledger.Entry{Kind: ledger.EntrySpent, Version: s.Version}
-	if s.hasMovedOn && l.IsRestoring() {
+	if s.hasMovedOn && l.IsSearching() {
 		entry.Fate = ledger.FateUncertain
 	}
 	return entry

@@ -101,12 +101,13 @@ type Entry struct {
 	IsInvalid bool
 	// IsLostRace means that another mint has created the coin of an EntryRejected. It is not stored either.
 	IsLostRace bool
-	// IsMemoDerived means that the Memo of an EntryIntent derives from an idempotency key, so a restore keeps it.
+	// IsMemoDerived means that an EntryIntent belongs to an idempotency key, so a restore keeps its Memo.
 	IsMemoDerived bool
+	// EarlierMemo is the Memo that a pending intent had before its request got or lost a key, or zero. Ballots with
+	// it may still win. It is stored as an EntryIntent that precedes this one, and has the other IsMemoDerived.
+	EarlierMemo coin.Memo
 	// IsReserved reserves the coin which an EntrySaved credits, or which an EntryIntent will; see EntryReserved.
 	IsReserved bool
-	// IsNewRecord means that no forgotten transfer has created the version of an EntrySaved. It is not stored.
-	IsNewRecord bool
 	// Mark is that of the coin which an EntrySaved or EntryAdopted credits, or which an EntryIntent will.
 	Mark Mark
 	// UnconfirmedServers holds the servers on which the coin is not known to pass.

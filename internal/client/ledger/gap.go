@@ -60,6 +60,8 @@ type Gap struct {
 	IsOpen bool
 	// wasOpen and wasRestoring are the state before the gap, to which a confirmed move returns.
 	wasOpen, wasRestoring bool
+	// hadForgotten is the result of Ledger.HasForgotten before the gap.
+	hadForgotten bool
 }
 
 // The flags in the Stamp of an EntryGapState, above the cause.
@@ -67,6 +69,7 @@ const (
 	gapFlagOpen = 1 << (8 + iota)
 	gapFlagWasOpen
 	gapFlagWasRestoring
+	gapFlagHadForgotten
 )
 
 // BuildGapEntry returns the entry that begins the gap id, which must not be 0.
@@ -77,7 +80,7 @@ func BuildGapEntry(id RestoreID, cause GapCause) Entry {
 // BuildStateEntry returns the entry that replaces the wallet's Gap with g, and changes no coin.
 func (g Gap) BuildStateEntry() Entry {
 	entry := Entry{Kind: EntryGapState, Reference: uint64(g.RestoreID), Stamp: uint32(g.Cause)}
-	for index, isSet := range []bool{g.IsOpen, g.wasOpen, g.wasRestoring} {
+	for index, isSet := range []bool{g.IsOpen, g.wasOpen, g.wasRestoring, g.hadForgotten} {
 		if isSet {
 			entry.Stamp |= gapFlagOpen << index
 		}
@@ -93,14 +96,17 @@ func (l *Ledger) applyGapEntry(entry *Entry) {
 			return // After a crash, a host begins its gap again in every wallet.
 		}
 		gap.IsOpen, gap.wasOpen, gap.wasRestoring = true, l.GetGap().IsOpen, l.IsRestoring()
+		gap.hadForgotten = l.HasForgotten()
 		l.markRestoredCoins(gap.Cause)
 		state.restoreProgress = restoreProgress{isUnfinished: true, isForGap: true, undecided: state.undecided}
 	case EntryGapState:
 		gap.IsOpen = entry.Stamp&gapFlagOpen != 0
 		gap.wasOpen, gap.wasRestoring = entry.Stamp&gapFlagWasOpen != 0, entry.Stamp&gapFlagWasRestoring != 0
+		gap.hadForgotten = entry.Stamp&gapFlagHadForgotten != 0
 	default:
 		previous := l.GetGap()
 		gap = Gap{RestoreID: previous.RestoreID, Cause: CauseMove, IsOpen: previous.IsOpen && previous.wasOpen}
+		gap.hadForgotten = previous.hadForgotten
 		l.clearCopiedMarks()
 		if !previous.wasRestoring {
 			state.restoreProgress = restoreProgress{}
@@ -111,6 +117,12 @@ func (l *Ledger) applyGapEntry(entry *Entry) {
 
 // GetGap returns the latest Gap, or the zero value.
 func (l *Ledger) GetGap() Gap { return l.getRestore().gap }
+
+// HasForgotten reports whether the wallet has ever had a gap that no confirmed move has taken back.
+func (l *Ledger) HasForgotten() bool {
+	gap := l.GetGap()
+	return gap.IsOpen || gap.hadForgotten || gap.Cause != 0 && gap.Cause != CauseMove
+}
 
 // AcceptsUnknownKey reports whether an idempotency key that the wallet has not stored may pay or mint.
 // named is the RestoreID that was current when the caller created the key, or 0 if the request has none.

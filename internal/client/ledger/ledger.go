@@ -163,12 +163,7 @@ func (l *Ledger) applyEntry(entry *Entry) {
 	l.updateProvisional(entry)
 	switch entry.Kind {
 	case EntryIntent:
-		intent := *entry
-		if replaced := l.intents[version]; replaced != nil {
-			intent.Mark, intent.Value = cmp.Or(intent.Mark, replaced.Mark), max(intent.Value, replaced.Value)
-			intent.IsReserved = intent.IsReserved || replaced.IsReserved
-		}
-		l.putIntent(&intent)
+		l.applyIntent(*entry)
 		held.isRotating = true
 	case EntryRejected:
 		l.removeIntent(version)
@@ -209,6 +204,24 @@ func (l *Ledger) applyEntry(entry *Entry) {
 	if isHeld {
 		l.putHolding(version.Coin, held)
 	}
+}
+
+func (l *Ledger) applyIntent(intent Entry) {
+	replaced := l.intents[intent.Version]
+	if replaced == nil {
+		l.putIntent(&intent)
+		return
+	}
+	if intent.IsMemoDerived != replaced.IsMemoDerived {
+		if intent.Memo == replaced.Memo {
+			replaced.IsMemoDerived = intent.IsMemoDerived // A running transfer refers to this Entry.
+			return
+		}
+		intent.EarlierMemo = replaced.Memo
+	}
+	intent.Mark, intent.Value = cmp.Or(intent.Mark, replaced.Mark), max(intent.Value, replaced.Value)
+	intent.IsReserved = intent.IsReserved || replaced.IsReserved
+	l.putIntent(&intent)
 }
 
 func (l *Ledger) applySaved(entry *Entry) {
@@ -360,6 +373,11 @@ func (l *Ledger) GetEntries(size quorum.Size) []Entry {
 		}
 	}
 	for _, pending := range l.ListIntents() {
+		if pending.EarlierMemo != (coin.Memo{}) {
+			earlier := *pending
+			earlier.Memo, earlier.EarlierMemo, earlier.IsMemoDerived = pending.EarlierMemo, coin.Memo{}, !pending.IsMemoDerived
+			entries = append(entries, earlier)
+		}
 		entries = append(entries, *pending)
 	}
 	entries = l.getRestore().appendEntries(entries)

@@ -79,6 +79,9 @@ func (l *Ledger) applyRestoreEntry(entry *Entry) {
 // IsRestoring reports whether a restore has started and not finished, so that the wallet may lack coins.
 func (l *Ledger) IsRestoring() bool { return l.getRestore().isUnfinished }
 
+// IsSearching reports whether the unfinished restore belongs to a gap, so that it may still find forgotten transfers.
+func (l *Ledger) IsSearching() bool { return l.getRestore().isForGap }
+
 // IsGapMissing reports whether an EntryRecreated has started the unfinished restore, and no EntryGap has followed.
 func (l *Ledger) IsGapMissing() bool { return l.getRestore().isForGap && l.GetGap() == Gap{} }
 

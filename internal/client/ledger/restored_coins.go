@@ -72,22 +72,10 @@ func (l *Ledger) FindMark(entry *Entry) Mark {
 		return MarkRestored
 	}
 	spent := coin.Version{Coin: entry.Version.Coin, Generation: entry.Version.Generation - 1}
-	if intent := l.intents[spent]; intent != nil && !entry.IsNewRecord {
+	if intent := l.intents[spent]; intent != nil {
 		return intent.Mark
 	}
 	return MarkNone
-}
-
-// GetSearchMark returns the Mark for a version that a gap's search might still find, or MarkNone without a search.
-func (l *Ledger) GetSearchMark() Mark {
-	switch gap := l.GetGap(); {
-	case !l.getRestore().isForGap:
-		return MarkNone
-	case gap.Cause == CauseCopy && !gap.wasRestoring:
-		return MarkCopied
-	default:
-		return MarkRestored
-	}
 }
 
 // isRestored reports whether h is marked and in StateOwned.

@@ -46,7 +46,7 @@ type Result struct {
 	// Coins holds each coin with its status. A new send has Offers instead.
 	Coins  []Coin
 	Offers []client.Offer
-	// IsCancelling means that a coin of a repeated send has a pending cancel.
+	// IsCancelling means that a coin of a repeated send, or of RepaymentSend, has a cancel that its status does not show.
 	IsCancelling bool
 	// Unreported holds the operations whose final outcome a deferred call has returned.
 	Unreported []uint64
@@ -54,6 +54,8 @@ type Result struct {
 	IsAllOrNothing bool
 	RepaymentState RepaymentState
 	RepaymentSend  *Record
+	// Settled holds the all-or-nothing receives that a resume has finished, and has left to their repeats to report.
+	Settled []uint64
 	// IsUnsettled means that a settlement has left a receive unsettled.
 	IsUnsettled bool
 }

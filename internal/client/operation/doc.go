@@ -24,6 +24,7 @@
 // is decided, one write settles it: that stores the send of its change or refund, and ends the reservations.
 // The receive's call does that, or a repeat, a resume or [Machine.StartSettlement].
 // The memos of a receive that can pay back have a random salt, so only the copy of the wallet whose memos won pays.
+// Record.decideRepayment has the whole rule.
 //
 // # Transfers between accounts
 //

@@ -76,7 +76,8 @@ func (c *Call) findRepeatedOperation() (repeated *Record, err error) {
 		if earlier.Kind == c.record.Kind && bytes.Equal(earlier.RequestDigest, c.record.RequestDigest) {
 			repeated = earlier
 		} else if earlier.IsKeyHolder() {
-			return nil, fmt.Errorf("%w: it belongs to operation %d, a %s with other parameters; use a new key",
+			return nil, fmt.Errorf("%w: it belongs to operation %d, a %s with other parameters, which may have "+
+				"paid this order or been paid for it; look that operation up, and use a new key only for another order",
 				ErrKeyReused, earlier.ID, earlier.Kind)
 		}
 	}
@@ -124,7 +125,42 @@ func (c *Call) takeOverAutomaticKey() State {
 
 func (c *Call) giveKey(earlier *Record) State {
 	c.continued = []*Record{earlier}
-	return c.commit([]Change{{ID: earlier.ID, NewKey: &c.request.Key}}, (*Call).releaseAutomaticKey)
+	changes, err := c.machine.replaceKey(earlier, c.request.getRequester())
+	if err != nil {
+		return c.finish(err)
+	}
+	return c.commit(changes, (*Call).releaseAutomaticKey)
+}
+
+// replaceKey gives record the Key of requester, which may be empty, and returns the changes that the caller must
+// commit for that. A copy of the wallet knows a receive's key only by its memos, so the intents change with it.
+func (m *Machine) replaceKey(record *Record, requester client.Requester) (unstored []Change, err error) {
+	change := Change{ID: record.ID, NewKey: &requester.Key}
+	if record.Kind != KindReceive || !record.IsPendingTransfer() {
+		return []Change{change}, nil
+	}
+	versions, err := m.listUnsharedVersions(record)
+	if err != nil {
+		return nil, err
+	}
+	m.client.RunLocked(func(locked client.Locked) {
+		unstored, err = m.updateWith(change, func() error { return locked.ReassignIntents(versions, requester) })
+	})
+	return unstored, err
+}
+
+// listUnsharedVersions returns the open coins of record that no other transfer waits for, and might report.
+func (m *Machine) listUnsharedVersions(record *Record) ([]coin.Version, error) {
+	open, err := m.storage.ListOpenOperations()
+	isShared := map[coin.Version]bool{}
+	for _, other := range open {
+		if other.ID != record.ID && other.IsPendingTransfer() {
+			for _, version := range other.ListOpenVersions() {
+				isShared[version] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(record.ListOpenVersions(), func(version coin.Version) bool { return isShared[version] }), err
 }
 
 // releaseAutomaticKey leaves c with only its caller's key, which it acquired first.
@@ -182,7 +218,11 @@ func (c *Call) releaseCallerKey() State {
 	}
 	var changes []Change
 	for _, holder := range holders {
-		changes = append(changes, Change{ID: holder.ID, NewKey: new("")})
+		unstored, err := c.machine.replaceKey(holder, client.Requester{})
+		if err != nil {
+			return c.finish(err)
+		}
+		changes = append(changes, unstored...)
 	}
 	return c.commit(changes, (*Call).succeed)
 }

@@ -51,8 +51,8 @@ type Machine struct {
 	starting *Record
 	// replacedID is starting for the stored mint whose lost coins the next intents replace, or 0.
 	replacedID uint64
-	// settlement is starting for the Change that the next entries belong to, or nil.
-	settlement *Change
+	// update is starting for the Change that the next entries belong to, or nil.
+	update *Change
 }
 
 // Init prepares m. The Driver of c must pass its entries to [Machine.Append].
@@ -64,8 +64,8 @@ func (m *Machine) Append(entries []client.Entry, done func(error)) {
 	if m.starting != nil && slices.ContainsFunc(entries, isStartEntry) {
 		change.Started, m.starting = m.starting, nil
 	}
-	if m.settlement != nil {
-		change, m.settlement = *m.settlement, nil
+	if m.update != nil {
+		change, m.update = *m.update, nil
 		change.Entries = entries
 	}
 	for index := 0; index < len(entries) && change.Started != nil; index++ {
@@ -95,4 +95,15 @@ func (m *Machine) storeWith(record *Record, start func()) bool {
 	isStored := m.starting == nil
 	m.starting = nil
 	return isStored
+}
+
+// updateWith calls appendEntries under the client's lock, and stores change with its entries.
+// If there were none, it returns change, which the caller must commit.
+func (m *Machine) updateWith(change Change, appendEntries func() error) (unstored []Change, err error) {
+	m.update = &change
+	err = appendEntries()
+	if m.update != nil {
+		unstored, m.update = []Change{change}, nil
+	}
+	return unstored, err
 }

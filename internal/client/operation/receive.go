@@ -31,7 +31,7 @@ func (m *Machine) findEarlierOutcomes(offers []client.Offer) (map[coin.Version]C
 	err := m.storage.VisitCredits(versions, func(record *Record) {
 		for index, item := range record.Coins {
 			version := record.GetSpentVersion(index)
-			if item.IsUncertain && isOffered[version] {
+			if item.IsUncertain && isOffered[version] && record.Kind == KindReceive {
 				isUncertain[version] = true
 			}
 			if !isOffered[version] || !item.Status.IsCredit() {
@@ -67,15 +67,21 @@ func (c *Call) planReceive() ([]Coin, error) {
 			}
 			continue
 		}
-		//safeguard:replace credited-coin-is-not-saved-again StatusAdopted => StatusSaved
-		item.Status = StatusAdopted
-		//safeguard:false key-reports-transfer-of-lost-copy
-		if !credit.IsOwn && isOwnMemo(item.Next(), credit.Memo) {
-			item.Status, item.Memo = StatusSaved, credit.Memo
-		}
+		item.applyCredit(credit, isOwnMemo)
 	}
 	c.credited = selectCreditedOffers(c.request.Offers, coins)
 	return coins, err
+}
+
+// applyCredit gives c, which was transferred to the wallet before its request, its status.
+// isOwnMemo is the matcher of that request's key.
+func (c *Coin) applyCredit(credit Credit, isOwnMemo func(coin.Version, coin.Memo) bool) {
+	//safeguard:replace credited-coin-is-not-saved-again StatusAdopted => StatusSaved
+	c.Status = StatusAdopted
+	//safeguard:false key-reports-transfer-of-lost-copy
+	if !credit.IsOwn && isOwnMemo(c.Next(), credit.Memo) {
+		c.Status, c.Memo = StatusSaved, credit.Memo
+	}
 }
 
 // selectCreditedOffers returns the offers whose coins were transferred to the wallet, by their status in coins.

@@ -80,11 +80,11 @@ type Coin struct {
 	Memo coin.Memo
 	// HasLostRace means that another mint has created the coin. It has no intent, and is open until it is replaced.
 	HasLostRace bool
-	// IsUncertain means that a receive with StatusGone may have got the coin, and another copy have spent it.
+	// IsUncertain means that a receive or cancel with StatusGone may have got the coin, and another copy have spent it.
 	IsUncertain bool
 }
 
-// isSavedByCopy reports whether a copy of the wallet transferred c, of a receive, under the same key.
+// isSavedByCopy reports whether a copy of the wallet transferred c under the same key.
 func (c Coin) isSavedByCopy() bool { return c.Status == StatusSaved && c.Memo != coin.Memo{} }
 
 // Record is one operation of a wallet's history.
@@ -105,7 +105,7 @@ type Record struct {
 	StatusCounts [StatusLimit]int
 	// BalanceChange is the operation's share of the value of the held coins. The Tracker computes it.
 	BalanceChange int
-	// UncertainCount is the value of the coins of a KindSend or KindReceive whose status says only
+	// UncertainCount is the value of the coins of a send, receive or cancel whose status says only
 	// whether the wallet has them.
 	UncertainCount int
 	// RestoreID is the one that was current when a KindMint was stored.
@@ -126,10 +126,15 @@ func (r *Record) AddCoin(item Coin) {
 	r.StatusCounts[item.Status]++
 }
 
-// RecountStatuses gives r a copy of its coins, and computes StatusCounts, and the UncertainCount of a receive.
+// mayHaveUncertainCoins reports whether r is a receive or a caller's cancel, whose caller credits what it has saved.
+func (r *Record) mayHaveUncertainCoins() bool {
+	return r.Kind == KindReceive || r.Kind == KindCancel && r.Peer == nil
+}
+
+// RecountStatuses gives r a copy of its coins, and computes StatusCounts, and the UncertainCount of a transfer.
 func (r *Record) RecountStatuses() {
 	r.Coins, r.StatusCounts = slices.Clone(r.Coins), [StatusLimit]int{}
-	if r.Kind == KindReceive {
+	if r.mayHaveUncertainCoins() {
 		r.UncertainCount = 0
 	}
 	for _, item := range r.Coins {

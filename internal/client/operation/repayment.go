@@ -43,17 +43,29 @@ type Repayment struct {
 // IsUnsettled reports whether r is a receive that may still pay change or a refund.
 func (r *Record) IsUnsettled() bool { return r.Repayment != nil && r.Repayment.State == RepaymentDue }
 
+// isRepaymentOwed reports whether r, an all-or-nothing receive without an open coin, has saved anything but its price.
+func (r *Record) isRepaymentOwed() bool {
+	savedCount, price := r.StatusCounts[StatusSaved], r.Repayment.Price
+	return savedCount > 0 && (savedCount < r.CountCoins() || price != 0 && price != r.SumAmounts()[StatusSaved])
+}
+
 // decideRepayment returns the final state of r, an all-or-nothing receive without an open coin.
-func (r *Record) decideRepayment() RepaymentState {
-	savedCount := r.StatusCounts[StatusSaved]
-	isComplete, price := savedCount == r.CountCoins(), r.Repayment.Price
+// hasGapSince means that the wallet has had a gap since it stored r.
+//
+// The receive pays back only if its own memo has won every coin that the seed has got, and other wallets have the rest.
+// No other receive of any copy can then have kept the payment. A copy of this stored receive can, since it has the same
+// memos. Its change is the same payment, but it may have spent the uncertain coins. A gap shows that such a copy existed.
+func (r *Record) decideRepayment(hasGapSince bool) RepaymentState {
 	switch {
-	case savedCount == 0, isComplete && (price == 0 || price == r.SumAmounts()[StatusSaved]):
+	case !r.isRepaymentOwed():
 		return RepaymentNone
 	//safeguard:false repayment-needs-newly-saved-coins
-	case slices.ContainsFunc(r.Coins, func(item Coin) bool { return item.IsUncertain || item.isSavedByCopy() }):
+	case r.StatusCounts[StatusAdopted] > 0 || slices.ContainsFunc(r.Coins, Coin.isSavedByCopy):
 		return RepaymentWithheld
-	case isComplete:
+	//safeguard:false refund-after-gap-needs-known-rival
+	case r.UncertainCount > 0 && hasGapSince:
+		return RepaymentWithheld
+	case r.StatusCounts[StatusSaved] == r.CountCoins():
 		return RepaymentChange
 	default:
 		return RepaymentRefund
@@ -63,10 +75,16 @@ func (r *Record) decideRepayment() RepaymentState {
 // GetRepaymentState returns the State of r, which has a Repayment. A key that takes over a settled
 // receive can add the coins that a copy has saved under it, and the receive has paid nothing for those.
 func (r *Record) GetRepaymentState() RepaymentState {
-	if r.Kind == KindReceive && !r.IsUnsettled() && r.decideRepayment() == RepaymentWithheld {
+	switch state := r.Repayment.State; {
+	case r.Kind != KindReceive || r.IsUnsettled():
+		return state
+	case r.isRepaymentOwed() && slices.ContainsFunc(r.Coins, Coin.isSavedByCopy):
 		return RepaymentWithheld
+	case state == RepaymentWithheld && !r.isRepaymentOwed():
+		return RepaymentNone
+	default:
+		return state
 	}
-	return r.Repayment.State
 }
 
 // computeChange returns what the payment of r has above its Price.

@@ -25,7 +25,7 @@ type Request struct {
 	Time time.Time
 	// Key is the caller's idempotency key, or empty.
 	Key string
-	// RestoreID is the one that was current when the caller created the Key of a request that pays, or 0.
+	// RestoreID is the one that was current when the caller created Key, or 0.
 	RestoreID client.RestoreID
 	// IsDeferred keeps an operation without a Key unreported until [Machine.StartMarkReported].
 	IsDeferred bool
@@ -96,6 +96,10 @@ func (r *Request) getResultState() ResultState {
 	default:
 		return ResultDue
 	}
+}
+
+func (r *Request) getRequester() client.Requester {
+	return client.Requester{Key: r.Key, RestoreID: r.RestoreID, MayRepay: r.mayRepay()}
 }
 
 // isSelection reports whether the wallet's state decides which coins r transfers to itself.

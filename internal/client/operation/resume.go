@@ -89,6 +89,7 @@ func (c *Call) readResumed() State {
 			record.Coins = slices.DeleteFunc(record.Coins, func(item Coin) bool { return item.Status != StatusOpen })
 			listed = append(listed, record)
 		case record.Repayment != nil:
+			c.result.Settled = append(c.result.Settled, record.ID)
 		case record.IsUnreported():
 			unreported = append(unreported, record)
 		case record.HasCallerKey() || record.Kind == KindRotate:

@@ -42,7 +42,21 @@ func (m *Machine) selectCoins(ids []coin.ID, state client.HoldingState, includes
 	return versions, nil
 }
 
-// planPaymentCancel returns the coins of the request's send. Each status of a send means the same for its cancel.
+// isSelectable reports whether the cancel or rotate may still take version, which its plan has selected.
+// Since the plan, a receive may have reserved the coin or sent it as change, or a gap have marked it.
+func (c *Call) isSelectable(locked client.Locked, version coin.Version) bool {
+	holding, isHeld := locked.GetHolding(version.Coin)
+	if !isHeld || holding.Version != version {
+		return false
+	}
+	if c.request.Kind == KindCancel {
+		return true // A version stays sent for as long as it is held.
+	}
+	selected, _ := locked.SelectRotation([]coin.Version{version}, len(c.ids) > 0, c.request.TakesRestored)
+	return len(selected) == 1 && !isInPayment(holding)
+}
+
+// planPaymentCancel returns the coins of the request's send, and gives the decided ones their status.
 func (c *Call) planPaymentCancel() ([]Coin, error) {
 	var departed []coin.Version
 	send, err := c.machine.FindSend(c.request.PaymentID)
@@ -59,7 +73,7 @@ func (c *Call) planPaymentCancel() ([]Coin, error) {
 		}
 	}
 	if len(departed) == 0 {
-		return send.Coins, nil
+		return send.Coins, c.attributeDecidedCoins(send)
 	}
 	if slices.Equal(departed, c.departed) {
 		return nil, fmt.Errorf("%w: coin %d of payment %d is neither held nor settled",
@@ -67,6 +81,34 @@ func (c *Call) planPaymentCancel() ([]Coin, error) {
 	}
 	c.departed = departed
 	return nil, errHistoryBehind
+}
+
+// attributeDecidedCoins gives the decided coins of send their status in a new cancel. One that was taken back is not
+// new money, unless a forgotten or lost copy of the wallet did that under the same key.
+func (c *Call) attributeDecidedCoins(send *Record) error {
+	if c.request.Peer != nil { // Only the host's key cancels an addressed send.
+		return nil
+	}
+	var cancelled []client.Offer
+	for _, item := range send.Coins {
+		if item.Status == StatusSaved {
+			cancelled = append(cancelled, client.Offer{Version: item.Version})
+		}
+	}
+	credits, err := c.machine.FindCredits(cancelled)
+	isOwnMemo := c.machine.client.BuildMemoMatcher(c.request.Key)
+	for index := range send.Coins {
+		item := &send.Coins[index]
+		if item.Status == StatusSaved {
+			item.applyCredit(credits[item.Version], isOwnMemo)
+		}
+		// A send does not store which of its coins are uncertain.
+		isUnproven := item.Status == StatusGone || item.Status == StatusAdopted && !credits[item.Version].IsOwn
+		if send.UncertainCount > 0 && isUnproven {
+			item.Status, item.IsUncertain = StatusGone, true
+		}
+	}
+	return err
 }
 
 // planSelection returns the coins of a cancel or rotate that the continued operations do not account for.

@@ -81,11 +81,7 @@ func (c *Call) settleReceive(id uint64, next step) State {
 			change.Started = &Record{Kind: KindSend, Time: c.request.Time, Peer: receive.Peer}
 			change.Started.Repayment = &Repayment{State: state, LinkedID: id}
 		}
-		m.settlement = &change
-		err = locked.EndReservations(sent, released)
-		if m.settlement != nil { // There was no entry.
-			unstored, m.settlement = []Change{change}, nil
-		}
+		unstored, err = m.updateWith(change, func() error { return locked.EndReservations(sent, released) })
 	})
 	if err != nil {
 		return c.finish(err)
@@ -107,7 +103,12 @@ func planSettlement(locked client.Locked, receive *Record) (state RepaymentState
 			saved = append(saved, item.Next())
 		}
 	}
-	switch state = receive.decideRepayment(); state {
+	// A gap marks every held coin and intent, and no rotate ends the mark of a reserved coin.
+	hasGapSince := slices.ContainsFunc(saved, func(version coin.Version) bool {
+		holding, _ := locked.GetHolding(version.Coin)
+		return holding.IsRestored
+	})
+	switch state = receive.decideRepayment(hasGapSince); state {
 	case RepaymentChange:
 		sent = receive.Repayment.ChangeCoins
 	case RepaymentRefund:
@@ -144,10 +145,20 @@ func (c *Call) readRepayment() (err error) {
 		return nil
 	}
 	c.result.IsAllOrNothing, c.result.RepaymentState = true, receive.GetRepaymentState()
-	if receive.Repayment.LinkedID != 0 {
-		c.result.RepaymentSend, err = c.machine.readRecord(receive.Repayment.LinkedID)
+	if receive.Repayment.LinkedID == 0 {
+		return nil
 	}
-	return err
+	if c.result.RepaymentSend, err = c.machine.readRecord(receive.Repayment.LinkedID); err != nil {
+		return err
+	}
+	c.machine.client.RunLocked(func(locked client.Locked) {
+		c.result.IsCancelling = slices.ContainsFunc(c.result.RepaymentSend.ListOpenVersions(), func(sent coin.Version) bool {
+			// The ledger is ahead of the history by the running commit.
+			holding, _ := locked.GetHolding(sent.Coin)
+			return holding.Generation > sent.Generation || locked.IsBeingSpent(sent)
+		})
+	})
+	return nil
 }
 
 // settleRecord gives receive, which is in the next batch, the Settlement of change.
@@ -156,6 +167,11 @@ func (t *Tracker) settleRecord(receive *Record, change *Change) {
 	if change.Started == nil {
 		return
 	}
+	// A refund is paid only if no copy of the wallet has got a coin, so an uncertain one is taken.
+	for index := range receive.Coins {
+		receive.Coins[index].IsUncertain = false
+	}
+	receive.UncertainCount = 0
 	// The receive must be written after its send has got an ID.
 	index := slices.IndexFunc(t.writes, func(write Write) bool { return write.Record == receive })
 	write := t.writes[index]

@@ -170,7 +170,7 @@ func (t *Tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee 
 		}
 		operation.StatusCounts[StatusOpen]--
 		operation.StatusCounts[item.Status]++
-		item.IsUncertain = entry.Fate == client.FateUncertain && operation.Kind == KindReceive && item.Status == StatusGone
+		item.IsUncertain = entry.Fate == client.FateUncertain && operation.mayHaveUncertainCoins() && item.Status == StatusGone
 		if item.IsUncertain || entry.Fate == client.FateUncertain && operation.Kind == KindSend {
 			operation.UncertainCount += item.Value.GetAmount()
 		}
@@ -192,10 +192,10 @@ func (t *Tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee 
 	return payer, payee
 }
 
-// isKeyOfMemo reports whether operation is a receive under whose key a copy of the wallet saved the coin of item.
+// isKeyOfMemo reports whether a copy of the wallet saved the coin of item under the key of operation.
 // The transfer here may have started under another key, or none.
 func (t *Tracker) isKeyOfMemo(operation *Record, item *Coin) bool {
-	return operation.Kind == KindReceive && operation.HasCallerKey() &&
+	return operation.Kind != KindSend && operation.Kind != KindMint && operation.HasCallerKey() &&
 		t.Seed.DeriveMemoKey(operation.Key).IsMemoOf(item.Next(), item.Memo)
 }
 
@@ -210,14 +210,15 @@ func isRetained(entry *client.Entry) bool {
 }
 
 // selectPayee returns the one operation that gets the coin of entry, or nil. That is the operation that started the
-// transfer. Without a key its caller may never read the outcome, so it yields to a later request of its kind.
+// transfer. Without a key its caller may never read the outcome, so it yields to a later request of its kind,
+// unless it owes the payer change or a refund.
 func (t *Tracker) selectPayee(entry *client.Entry) (payee *Record) {
 	for _, position := range t.openCoins[entry.Version.Coin] {
 		operation := position.operation
 		if !isCredit(entry) || operation.Kind == KindSend || operation.Coins[position.index].Next() != entry.Version {
 			continue
 		}
-		if payee == nil || !payee.HasCallerKey() && payee.Kind == operation.Kind {
+		if payee == nil || !payee.HasCallerKey() && payee.Repayment == nil && payee.Kind == operation.Kind {
 			payee = operation
 		}
 	}
@@ -257,8 +258,9 @@ func decideCreditStatus(entry *client.Entry, operation, payee *Record) Status {
 	switch {
 	case isOutgoing && payee != nil && payee.Kind == KindReceive:
 		return StatusGone
-	case operation.Kind == KindReceive && operation != payee, operation.Kind != KindSend &&
-		entry.Kind == client.EntryAdopted:
+	case operation.Kind == KindReceive && operation != payee,
+		operation.Kind == KindCancel && operation != payee && payee.Kind == KindCancel,
+		operation.Kind != KindSend && entry.Kind == client.EntryAdopted:
 		return StatusAdopted
 	default:
 		return StatusSaved

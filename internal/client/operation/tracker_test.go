@@ -42,3 +42,26 @@ func TestCoinOfALostCopyGoesToTheReceiveWithItsKey(t *testing.T) {
 	apply(Change{ID: 3, NewKey: new("lost")})
 	requireStatuses(StatusAdopted, StatusSaved, StatusSaved)
 }
+
+func TestOneOfTwoRequestsGetsTheCoinOfASharedTransfer(t *testing.T) {
+	for name, test := range map[string]struct {
+		first, second Record
+		expected      [2]Status
+	}{
+		"receive without a key": {Record{Kind: KindReceive}, Record{Kind: KindReceive}, [2]Status{StatusAdopted, StatusSaved}},
+		"receive with a price": {
+			Record{Kind: KindReceive, Repayment: &Repayment{Price: 1}}, Record{Kind: KindReceive, Key: "b"},
+			[2]Status{StatusSaved, StatusAdopted},
+		},
+		"cancels": {Record{Kind: KindCancel, Key: "a"}, Record{Kind: KindCancel, Key: "b"}, [2]Status{StatusSaved, StatusAdopted}},
+	} {
+		tracker, spent := Tracker{Seed: &coin.Seed{1}}, coin.Version{Coin: 7, Generation: 2}
+		test.first.AddCoin(Coin{Version: spent})
+		test.second.AddCoin(Coin{Version: spent})
+		saved := []client.Entry{{Kind: client.EntrySaved, Version: spent.Next()}}
+		_, err := tracker.BuildBatch([]Change{{Started: &test.first}, {Started: &test.second}, {Entries: saved}}, time.Time{}, nil)
+		if actual := [2]Status{test.first.Coins[0].Status, test.second.Coins[0].Status}; err != nil || actual != test.expected {
+			t.Errorf("%s: the statuses are %v with error %v, expected %v", name, actual, err, test.expected)
+		}
+	}
+}

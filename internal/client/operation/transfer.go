@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	// errStalePlan means that a coin left the wallet between its selection and the start of its transfer.
-	errStalePlan = errors.New("a selected coin is no longer held")
+	// errStalePlan means that a coin changed its state between its selection and the start of its transfer.
+	errStalePlan = errors.New("a selected coin is no longer selectable")
 	// errHistoryBehind means that a plan needs an operation of the running commit.
 	errHistoryBehind = errors.New("the history is behind the ledger")
 )
@@ -88,8 +88,7 @@ func (c *Call) startTransfer(locked client.Locked, coins []Coin) error {
 		if c.request.Offers == nil {
 			c.cancelWait = locked.Rotate(listOfferIDs(offers), c.request.Key, c.timeout, c.handleOutcomes)
 		} else {
-			c.cancelWait = locked.ReceiveReserving(offers, reserved, c.request.Key, c.request.mayRepay(),
-				c.timeout, c.handleOutcomes)
+			c.cancelWait = locked.ReceiveReserving(offers, reserved, c.request.getRequester(), c.timeout, c.handleOutcomes)
 		}
 	}
 	if hasNewIntent {
@@ -118,7 +117,7 @@ func (c *Call) selectOpenOffers(locked client.Locked, coins []Coin,
 		switch {
 		case item.Status != StatusOpen:
 			continue
-		case c.request.Offers == nil && !locked.IsHeld(item.Version):
+		case c.request.Offers == nil && !c.isSelectable(locked, item.Version):
 			return nil, false, errStalePlan
 		case locked.HasIntent(item.Version):
 			if err := locked.CheckOffer(offer); err != nil {

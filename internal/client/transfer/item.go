@@ -119,8 +119,9 @@ func (item *transferItem) needsBallot(server coin.ServerIndex, includesSilent bo
 
 // isAdopted reports whether item.Record has the memo of another copy of the wallet.
 func (item *transferItem) isAdopted() bool {
+	memo, intent := item.Record.Tag.GetMemo(), item.intent.entry
 	//safeguard:false only-winning-memo-saved
-	return item.Record.Tag.GetMemo() != item.intent.entry.Memo
+	return memo != intent.Memo && (memo != intent.EarlierMemo || memo == coin.Memo{})
 }
 
 // getReportedOutcome returns the outcome for the caller, to whom a copy's transfer is not new money.

@@ -13,7 +13,6 @@ import (
 	"example.com/lodestone/internal/client/repair"
 	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
 )
 
 // Manager drives a wallet's stored intents to their outcomes. Its methods run under the Engine's lock.
@@ -49,8 +48,8 @@ type intent struct {
 	isNew bool
 	// storedAt is when this run stored the intent.
 	storedAt time.Duration
-	// serversWithoutRecord holds the servers that have shown this run that they lacked the new record.
-	serversWithoutRecord quorum.Set
+	// restoreID is that of the request with which this run stored the intent.
+	restoreID ledger.RestoreID
 }
 
 // Init prepares m.
@@ -87,10 +86,17 @@ type outcomeOperation struct {
 	*engine.Operation
 	results      []Result
 	pendingCount int
-	// key is the caller's idempotency key, or empty.
-	key string
-	// mayRepay means that the caller can pay change or a refund for the coins that this copy of the wallet saves.
-	mayRepay bool
+	Requester
+}
+
+// Requester describes the request to which new intents belong.
+type Requester struct {
+	// Key is the caller's idempotency key, or empty. The memos derive from it.
+	Key string
+	// RestoreID is the one that was current when the caller created Key, or 0.
+	RestoreID ledger.RestoreID
+	// MayRepay means that the caller can pay change or a refund for the coins that this copy of the wallet saves.
+	MayRepay bool
 }
 
 type waiter struct {
@@ -166,17 +172,13 @@ func (m *Manager) storeIntents(entries []ledger.Entry, o *outcomeOperation, then
 		return err
 	}
 	last := entries[len(entries)-1].Version
-	m.assignMemos(entries, o.key)
-	//safeguard:false repayment-needs-salted-memo
-	if o.mayRepay {
-		m.saltMemos(entries)
-	}
-	m.markRepeatableIntents(entries)
+	m.assignMemos(entries, o.Key)
+	m.saltMemos(entries, o.MayRepay)
 	m.engine.Commit(append(entries, o.reservations...), then)
 	m.trackIntent(m.engine.Ledger.FindIntent(last)).cost = cost
 	for index := range entries {
 		pending := m.trackIntent(m.engine.Ledger.FindIntent(entries[index].Version))
-		pending.isNew, pending.storedAt = true, m.engine.Now()
+		pending.isNew, pending.storedAt, pending.restoreID = true, m.engine.Now(), o.RestoreID
 	}
 	return nil
 }

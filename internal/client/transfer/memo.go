@@ -2,10 +2,7 @@ package transfer
 
 import (
 	"example.com/lodestone/internal/client/ledger"
-	"example.com/lodestone/internal/client/rpc"
 	"example.com/lodestone/internal/protocol/coin"
-	"example.com/lodestone/internal/protocol/quorum"
-	"example.com/lodestone/internal/wire"
 )
 
 // assignMemos gives each intent a memo with the seed's label, a nonce and the coin's
@@ -48,48 +45,60 @@ func (m *Manager) BuildRecreationEntries() []ledger.Entry {
 	return append(entries, ledger.Entry{Kind: ledger.EntryRecreated})
 }
 
-// saltMemos gives the derived memo of each intent a random salt. Of the copies of a wallet that receive a coin under
-// one key, only the one whose memo wins then has the coin as newly saved, unless two have drawn the same salt.
-func (m *Manager) saltMemos(intents []ledger.Entry) {
+// ReassignIntents makes the pending intents that spend versions belong to the Key of requester, or to none.
+// Each gets the memo of that Key, unless a transfer is sending its ballots or it has an EarlierMemo.
+// It does not wait for the sync.
+func (m *Manager) ReassignIntents(versions []coin.Version, requester Requester) {
+	var kept, replaced []ledger.Entry
+	for _, version := range versions {
+		pending := m.engine.Ledger.FindIntent(version)
+		if pending == nil || pending.IsMemoDerived == (requester.Key != "") {
+			continue
+		}
+		entry := *pending
+		entry.IsMemoDerived = !pending.IsMemoDerived
+		if m.intents[pending] != nil || pending.EarlierMemo != (coin.Memo{}) {
+			kept = append(kept, entry)
+		} else {
+			replaced = append(replaced, entry)
+		}
+	}
+	m.assignMemos(replaced, requester.Key)
+	m.saltMemos(replaced, requester.MayRepay)
+	var transfers []*transfer
+	m.engine.Commit(append(kept, replaced...), func() { m.queue.submit(transfers) })
+	// A tracked intent gets no other transfer, which would send the new memo before it is synced.
+	undriven := make([]*intent, len(replaced))
+	for index := range replaced {
+		undriven[index] = m.trackIntent(m.engine.Ledger.FindIntent(replaced[index].Version))
+	}
+	transfers = m.planTransfers(undriven)
+}
+
+// saltMemos gives the derived memo of each intent but a mint's a random salt, if another state of the wallet that has
+// used the same key must not pass for this one: it may have paid back, or have sent a coin that no search has found yet.
+// Only the state whose memo wins then has the coin as newly saved, unless two have drawn the same salt.
+func (m *Manager) saltMemos(intents []ledger.Entry, mayRepay bool) {
+	//safeguard:replace repayment-needs-salted-memo !mayRepay => true
+	//safeguard:replace keyed-transfer-in-search-is-salted !m.engine.Ledger.IsSearching() => true
+	if !mayRepay && !m.engine.Ledger.IsSearching() {
+		return
+	}
 	for index := range intents {
-		if entry := &intents[index]; entry.IsMemoDerived {
+		if entry := &intents[index]; entry.IsMemoDerived && entry.Version.Generation > 0 {
 			m.engine.Config.Seed.SetSalt(&entry.Memo, entry.Version.Next(), m.engine.DrawSecret())
 		}
 	}
 }
 
-// markRepeatableIntents marks the intents, with their memos, that may repeat a forgotten transfer under the same key.
-// A forgotten payment may contain such a coin, and the unfinished search skips it.
-func (m *Manager) markRepeatableIntents(intents []ledger.Entry) {
-	for index := range intents {
-		//safeguard:false keyed-transfer-in-search-is-marked
-		if entry := &intents[index]; entry.IsMemoDerived && entry.Version.Generation > 0 {
-			entry.Mark = m.engine.Ledger.GetSearchMark()
-		}
-	}
-}
-
-// noteMissingRecord follows report, of the reply to k, for item. WasSpent covers
-// a whole request, so it shows a single coin's state only in a request of one.
-func (item *transferItem) noteMissingRecord(k *rpc.Call, reply *wire.Reply, report *quorum.Report) {
-	wasUnspent := k.Request.Op == wire.OpVote && len(k.Request.Coins) == 1 && !reply.WasSpent
-	if !report.Fenced && (wasUnspent || report.Record.Generation < item.Record.Generation) {
-		item.intent.serversWithoutRecord = item.intent.serversWithoutRecord.With(k.Server)
-	}
-}
-
-// hasNewRecord reports whether a quorum lacked the record of pending after this run had stored the intent.
-func (m *Manager) hasNewRecord(pending *intent) bool {
-	return pending.isNew && pending.serversWithoutRecord.Len() >= m.engine.Size.Quorum()
-}
-
 // findSentFate returns what a copy of the wallet, which has won the transfer of spent with memo, did to
-// this wallet's payment of spent: it has received or cancelled it. It returns 0 without that knowledge or payment.
+// this wallet's payment of spent: it has received or cancelled it, or memo is salted and does not tell.
+// It returns 0 without such a payment.
 func (m *Manager) findSentFate(spent coin.Version, memo coin.Memo) ledger.Fate {
 	held, _ := m.engine.Ledger.GetHolding(spent.Coin)
 	tenure := m.engine.Config.Seed.GetTenure(memo, spent.Next())
 	fate := ledger.DeriveFate(spent.Generation, spent.Generation+1, tenure)
-	if held.Version != spent || !held.IsCancelling || fate == ledger.FateUncertain {
+	if held.Version != spent || !held.IsCancelling {
 		return 0
 	}
 	return fate

@@ -100,7 +100,7 @@ func (m *Manager) Receive(offers []Offer, reference uint64, key string, timeout 
 	done func([]Result, error),
 ) engine.Cancel {
 	o := m.startTransferOperation(timeout, done)
-	o.key = key
+	o.Key = key
 	return m.receiveOffers(o, offers, reference)
 }
 
@@ -150,7 +150,7 @@ func (m *Manager) Rotate(ids []coin.ID, reference uint64, key string, timeout ti
 	done func([]Result, error),
 ) engine.Cancel {
 	o := m.startTransferOperation(timeout, done)
-	o.key = key
+	o.Key = key
 	entries := make([]ledger.Entry, len(ids))
 	for index, id := range ids {
 		held, ok := m.engine.Ledger.GetHolding(id)

@@ -18,18 +18,37 @@ func (m *Manager) appendRejection(entries []ledger.Entry, item *transferItem) []
 		IsInvalid: item.outcome == OutcomeInvalid, IsLostRace: item.hasLostRace(m.engine.Size),
 	}
 	switch {
-	case len(intent.Tokens) == 0:
-	case rejection.IsInvalid && item.IsEarly(thresholds):
+	case rejection.IsInvalid && len(intent.Tokens) > 0 && item.IsEarly(thresholds):
 		entries = append(entries, ledger.Entry{Kind: ledger.EntryEarlyOffer})
-	case !rejection.IsInvalid && m.mayHaveWonUnseen(item.intent) && !item.HasKnownWinner(thresholds) &&
-		!m.hasReceived(intent.Version.Next()):
+	case !rejection.IsInvalid && m.mayHaveWonUnseen(item.intent) && !item.HasKnownWinner(thresholds):
 		rejection.Fate = ledger.FateUncertain
 	}
 	return append(entries, rejection)
 }
 
-// hasReceived reports whether the wallet holds a coin that it has received in a payment of spent.
-// A copy that had merely found spent would have rotated it first, so another wallet owned it.
+// mayHaveWonUnseen reports whether the request of pending can have won its coin, and a copy or a forgotten
+// state of the wallet have spent that, before this run saw the record.
+func (m *Manager) mayHaveWonUnseen(pending *intent) bool {
+	l, entry := &m.engine.Ledger, pending.entry
+	switch {
+	case entry.Version.Generation == 0:
+		return false
+	case entry.Mark != ledger.MarkNone:
+		return true
+	case len(entry.Tokens) == 0:
+		return l.IsSearching()
+	//safeguard:false forgotten-key-may-have-won
+	case entry.IsMemoDerived && l.HasForgotten() && pending.restoreID != l.GetGap().RestoreID:
+		return true
+	}
+	//safeguard:false resumed-transfer-may-have-won !pending.isNew
+	//safeguard:false old-transfer-may-have-won minCopyDelay
+	isOld := !pending.isNew || m.engine.Now()-pending.storedAt >= minCopyDelay
+	return isOld && (l.HasForgotten() || !m.hasReceived(entry.Version.Next()))
+}
+
+// hasReceived reports whether the wallet, which has forgotten nothing, holds a coin that it has received in a payment
+// of spent. A copy that had merely found spent would have rotated it first, so another wallet owned it.
 func (m *Manager) hasReceived(spent coin.Version) bool {
 	held, isHeld := m.engine.Ledger.GetHolding(spent.Coin)
 	if !isHeld {
@@ -41,14 +60,4 @@ func (m *Manager) hasReceived(spent coin.Version) bool {
 		tenure.IsExact = true
 	}
 	return ledger.DeriveFate(spent.Generation, held.Generation, tenure) == ledger.FateClaimed
-}
-
-// mayHaveWonUnseen reports whether a record with the memo of pending can have won and been spent before this run
-// saw it: its ballots have been out for long enough, or a forgotten request may have had the same key.
-func (m *Manager) mayHaveWonUnseen(pending *intent) bool {
-	//safeguard:false resumed-transfer-may-have-won !pending.isNew
-	//safeguard:false old-transfer-may-have-won minCopyDelay
-	//safeguard:false forgotten-key-may-have-won IsOpen
-	return !pending.isNew || m.engine.Now()-pending.storedAt >= minCopyDelay ||
-		pending.entry.IsMemoDerived && m.engine.Ledger.GetGap().IsOpen
 }

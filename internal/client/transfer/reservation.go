@@ -9,12 +9,11 @@ import (
 )
 
 // ReceiveReserving is Receive that reserves the held versions, atomically with its new intents if it has any.
-// With mayRepay, a copy of the wallet that uses the same key gets other memos; see saltMemos.
-func (m *Manager) ReceiveReserving(offers []Offer, held []coin.Version, key string, mayRepay bool,
+func (m *Manager) ReceiveReserving(offers []Offer, held []coin.Version, requester Requester,
 	timeout time.Duration, done func([]Result, error),
 ) engine.Cancel {
 	o := m.startTransferOperation(timeout, done)
-	o.key, o.mayRepay, o.reservations = key, mayRepay, appendEntries(nil, ledger.EntryReserved, held)
+	o.Requester, o.reservations = requester, appendEntries(nil, ledger.EntryReserved, held)
 	return m.receiveOffers(o, offers, 0)
 }
 

@@ -185,7 +185,6 @@ func (t *transfer) handleReply(p *pass, k *rpc.Call, reply *wire.Reply) {
 			item.noteMintReply(k.Server, &k.Request.Ballots[index], isFirstMint)
 			isFirstMint = false
 		}
-		item.noteMissingRecord(k, reply, &reply.Reports[index])
 		if item.outcome != OutcomePending {
 			continue
 		}
@@ -260,7 +259,6 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 		if item.isAdopted() {
 			saved.Kind, saved.Fate = ledger.EntryAdopted, cmp.Or(t.manager.findSentFate(spent, saved.Memo), saved.Fate)
 		}
-		saved.IsNewRecord = t.manager.hasNewRecord(item.intent)
 		return append(entries, saved)
 	}
 	entries = t.manager.appendRejection(entries, item)
@@ -271,10 +269,10 @@ func (t *transfer) appendOutcome(entries []ledger.Entry, item *transferItem) []l
 }
 
 // findHeldFate returns the Fate of the held version that a won transfer of spent replaces. During
-// a restore, the wallet that wrote the backup may have taken back a version before spent.
+// the search of a gap, the wallet that wrote the backup may have taken back a version before spent.
 func (t *transfer) findHeldFate(spent coin.Version) ledger.Fate {
 	l := &t.manager.engine.Ledger
-	if !l.IsRestoring() {
+	if !l.IsSearching() {
 		return 0
 	}
 	if held, isHeld := l.GetHolding(spent.Coin); isHeld && held.Generation < spent.Generation {

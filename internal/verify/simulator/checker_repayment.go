@@ -131,9 +131,8 @@ func (c *resultChecker) checkKeptAmount(a *operationWallet, request operation.Re
 			c.failf("%v returned the repayment %d before it was synced", a.index, send.ID)
 		}
 	}
-	isUncertain := slices.ContainsFunc(result.Coins, func(item operation.Coin) bool { return item.IsUncertain })
 	switch state := result.RepaymentState; {
-	case state == operation.RepaymentWithheld && (a.hasForgotten || isUncertain):
+	case state == operation.RepaymentWithheld && a.hasForgotten:
 		counts[countWithheldRepayment]++
 	case kept != expected:
 		c.failf("receive %d of %v keeps %d in state %d, expected %d", result.ID, a.index, kept, state, expected)

@@ -43,11 +43,9 @@ func TestRestartedWalletRefundsWhileTheServersShowTheRival(t *testing.T) {
 	}
 }
 
-// This is an expected failure: the servers no longer show who won the first coin, and a snapshot of the wallet that
-// shares the stored receive may have won and spent it.
-func TestRestartedWalletWithholdsTheRefundAfterACoinHasMovedOn(t *testing.T) {
+func TestRestartedWalletRefundsAfterACoinHasMovedOn(t *testing.T) {
 	counts := countRepaymentsAfterCrash(t, true)
-	if counts[countWithheldRepayment] == 0 || counts[countRefund] > 0 {
-		t.Errorf("the counts are %v, expected a withheld refund; if that is fixed, remove the known issue", counts)
+	if counts[countRefund] == 0 || counts[countWithheldRepayment] > 0 {
+		t.Errorf("the counts are %v, expected a refund, and none withheld", counts)
 	}
 }
