@@ -49,6 +49,12 @@ func (r *Record) isRepaymentOwed() bool {
 	return savedCount > 0 && (savedCount < r.CountCoins() || price != 0 && price != r.SumAmounts()[StatusSaved])
 }
 
+// hasCoinOfCopy reports whether a copy of the wallet has won a coin of r under the same key.
+func (r *Record) hasCoinOfCopy() bool {
+	//safeguard:replace repayment-needs-newly-saved-coins r.Coins => r.Coins[:0]
+	return slices.ContainsFunc(r.Coins, Coin.isSavedByCopy)
+}
+
 // decideRepayment returns the final state of r, an all-or-nothing receive without an open coin.
 // hasGapSince means that the wallet has had a gap since it stored r.
 //
@@ -59,8 +65,7 @@ func (r *Record) decideRepayment(hasGapSince bool) RepaymentState {
 	switch {
 	case !r.isRepaymentOwed():
 		return RepaymentNone
-	//safeguard:false repayment-needs-newly-saved-coins
-	case r.StatusCounts[StatusAdopted] > 0 || slices.ContainsFunc(r.Coins, Coin.isSavedByCopy):
+	case r.StatusCounts[StatusAdopted] > 0 || r.hasCoinOfCopy():
 		return RepaymentWithheld
 	//safeguard:false refund-after-gap-needs-known-rival
 	case r.UncertainCount > 0 && hasGapSince:
@@ -78,7 +83,7 @@ func (r *Record) GetRepaymentState() RepaymentState {
 	switch state := r.Repayment.State; {
 	case r.Kind != KindReceive || r.IsUnsettled():
 		return state
-	case r.isRepaymentOwed() && slices.ContainsFunc(r.Coins, Coin.isSavedByCopy):
+	case r.isRepaymentOwed() && r.hasCoinOfCopy():
 		return RepaymentWithheld
 	case state == RepaymentWithheld && !r.isRepaymentOwed():
 		return RepaymentNone
