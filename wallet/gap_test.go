@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/lodestone/internal/client/ledger"
+	"example.com/lodestone/internal/walletstore"
 	"example.com/lodestone/mobile"
 	"example.com/lodestone/wallet"
 )
@@ -26,7 +28,14 @@ func copyFiles(source string) string {
 }
 
 // revertFiles writes the files in snapshot over those of directory, which keep their inodes.
+// It removes the witness, as a snapshot of the whole machine does.
 func revertFiles(directory, snapshot string) {
+	databasePath := must(filepath.EvalSymlinks(filepath.Join(directory, "wallet.db")))
+	for _, path := range must(filepath.Glob(filepath.Join(walletstore.GetWitnessDirectory(), "lodestone-wallets-*", "*"))) {
+		if content, _ := os.ReadFile(path); strings.HasSuffix(string(content), databasePath) {
+			must(0, os.Remove(path))
+		}
+	}
 	for _, entry := range must(os.ReadDir(snapshot)) {
 		content := must(os.ReadFile(filepath.Join(snapshot, entry.Name())))
 		must(0, os.WriteFile(filepath.Join(directory, entry.Name()), content, 0o600))

@@ -148,6 +148,7 @@ func buildStoreConfig(directory string, options Options) walletstore.Config {
 		FS: fileowner.Find(directory).NewFS(directory), Directory: directory,
 		Passphrase: options.Passphrase, EncryptionKey: options.EncryptionKey, KeyCache: options.KeyCache,
 		IsMoved: options.IsMoved, IsReadOnly: options.IsReadOnly, Postgres: options.Database.buildConfig(),
+		WitnessDirectory: walletstore.GetWitnessDirectory(),
 	}
 }
 

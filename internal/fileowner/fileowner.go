@@ -42,6 +42,32 @@ func (o Owner) Assign(path string) error {
 	return os.Lchown(filepath.Clean(path), o.UserID, o.GroupID)
 }
 
+// CreatePrivateDirectory creates directory for o unless it exists, and calls [Owner.CheckPrivateDirectory].
+// Its parent must exist, and may be shared with other users.
+func (o Owner) CreatePrivateDirectory(directory string) error {
+	err := os.Mkdir(directory, 0o700)
+	if err == nil {
+		err = o.Assign(directory)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return o.CheckPrivateDirectory(directory)
+}
+
+// CheckPrivateDirectory returns an error if directory is a link, or a user other than o could have prepared its files.
+func (o Owner) CheckPrivateDirectory(directory string) error {
+	info, err := os.Lstat(directory)
+	if err != nil || o.UserID < 0 { // Windows has no user IDs, and a private temporary directory.
+		return err
+	}
+	if userID := getOwner(info).UserID; userID != o.UserID || !info.IsDir() || info.Mode()&0o022 != 0 {
+		return fmt.Errorf("%s has owner %d and mode %v, expected a directory with owner %d and mode 700; remove it",
+			directory, userID, info.Mode(), o.UserID)
+	}
+	return nil
+}
+
 // NewFS returns vfs.OS, except that MkdirAll gives o the directories that it creates, and directory.
 // Their files then go to o too.
 func (o Owner) NewFS(directory string) vfs.FS { return ownedFS{vfs.OS, o, filepath.Clean(directory)} }

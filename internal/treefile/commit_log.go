@@ -46,14 +46,30 @@ type commitLog struct {
 	isUnread bool
 }
 
-// OpenCommitLog starts the commit log of f, and must precede every Update. If the log has later commits than f,
-// it first commits what onRollback changes for their tags. After a crash before that commit, the next call does so again.
-// A log that is missing, invalid or of another database is replaced.
-// One that cannot be read or written is only reported,
-// unless its readable part has later commits than f: the read error is then returned, because lost tags may be missing.
+// OpenCommitLog starts the commit log of f, and must precede every Update. If the log or the witness has later commits
+// than f, it first commits what onRollback changes for their tags. After a crash before that commit, the next call does
+// so again. A log that is missing, invalid or of another database is replaced. One that cannot be read or written is
+// only reported, unless f is known to be an older copy: the error is then returned, because lost tags may be missing.
 func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transaction, lostTags TagCounts) error) error {
+	_, head := f.getState()
+	loggedCount, lostTags, err := f.readCommitLog(fileSystem, head.commitCount)
+	lastCount := max(loggedCount, f.getWitnessedCount())
+	if lastCount <= head.commitCount {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return f.Update(func(rows *Transaction) error {
+		// No count is used twice, so a later change to the replaced file is a rollback too.
+		rows.meta.CommitCount = lastCount
+		return onRollback(rows, lostTags)
+	})
+}
+
+// readCommitLog opens f.log, and returns the result of its readAfter, or why an existing log cannot be opened.
+func (f *File) readCommitLog(fileSystem vfs.FS, commitCount uint64) (lastCount uint64, tags TagCounts, err error) {
 	log := &commitLog{path: f.path + CommitLogSuffix, fileID: f.current.FileID}
-	var err error
 	if log.file, err = fileSystem.OpenVolatile(log.path); err != nil {
 		log.reportFailure(err)
 		if _, statErr := fileSystem.CountHardLinks(log.path); !errors.Is(statErr, fs.ErrNotExist) {
@@ -61,32 +77,22 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 		} else {
 			_, f.logOpenErr = fileSystem.ResolveLink(log.path) // The log of a dangling link may be on a volume that is not mounted.
 		}
-		return nil
+		return 0, nil, f.logOpenErr
 	}
 	f.log = log
-	_, head := f.getState()
-	lastCount, lostTags, err := log.readAfter(head.commitCount)
-	if err != nil && lastCount <= head.commitCount {
+	if lastCount, tags, err = log.readAfter(commitCount); err != nil {
 		log.isUnread = true
 		log.reportFailure(err)
-		return nil
+		return lastCount, nil, err
 	}
 	if lastCount == 0 && log.recordCount > 0 {
 		log.recordCount = 0
 		log.reportFailure(log.file.Truncate(0))
 	}
-	if err != nil {
-		return err
+	if lastCount <= commitCount {
+		log.readCompleteness(commitCount)
 	}
-	if lastCount <= head.commitCount {
-		log.readCompleteness(head.commitCount)
-		return nil
-	}
-	return f.Update(func(rows *Transaction) error {
-		// No count is used twice, so a later change to the replaced file is a rollback too.
-		rows.meta.CommitCount = lastCount
-		return onRollback(rows, lostTags)
-	})
+	return lastCount, tags, nil
 }
 
 // MarkConverted ends the fill of a [Create] whose source is empty or has an earlier format. That source is older than every commit

@@ -50,4 +50,10 @@
 // tag is "c3", the record count 4 and the Unix time in ms 6. With any other, the log may lack tags. The others, by
 // ascending count, have the tags of [Transaction.AddTag] and [File.BackfillTags]. The log is written after a commit and
 // never synced, so it can only lag. A record that fails its checksum is ignored.
+//
+// # Witness
+//
+// A snapshot of a volume reverts the commit log with the database. The file of [File.UseWitness], on another volume,
+// starts with the last commit's count 8, its version (1) 4, and a checksum 4 of the file ID and those fields.
+// It is written after the commit's sync and before Update returns, and is never synced.
 package treefile

@@ -53,6 +53,8 @@ type File struct {
 	log *commitLog
 	// logOpenErr is why OpenCommitLog could not open an existing log.
 	logOpenErr error
+	// witness is nil without UseWitness.
+	witness *witness
 
 	// These fields belong to the background checkpoint while one runs, and otherwise to the writer.
 	allocator *allocator
@@ -256,6 +258,9 @@ func (f *File) Close() error {
 	if f.log != nil {
 		f.log.reportFailure(f.log.file.Close())
 	}
+	if f.witness != nil {
+		err = errors.Join(err, f.witness.file.Close())
+	}
 	return errors.Join(err, f.lock.Close())
 }
 
@@ -322,6 +327,9 @@ func (f *File) Update(write func(*Transaction) error) error {
 			f.commitErr = f.commitToTree(t)
 		}
 		f.hasCommitted = true
+		if f.commitErr == nil && f.witness != nil {
+			f.witness.recordCommit(t.meta.FileID, t.meta.CommitCount)
+		}
 		if f.commitErr == nil && f.log != nil {
 			f.log.recordCommit(t.meta.CommitCount, t.tags)
 		}

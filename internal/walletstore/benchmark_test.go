@@ -117,3 +117,14 @@ func BenchmarkLargeRotation(b *testing.B) {
 	b.ReportMetric(float64(writtenBytes.Load())/1e6/float64(b.N), "written-MB/op")
 	b.ReportMetric(float64(info.Size())/1e6, "file-MB")
 }
+
+// BenchmarkKeyedReceive times the two commits of a keyed receive of one coin, with a witness.
+func BenchmarkKeyedReceive(b *testing.B) {
+	config := buildConfig(b)
+	config.WitnessDirectory = b.TempDir()
+	store := createStore(b, config)
+	for id := coin.ID(0); b.Loop(); id++ {
+		storeOperation(b, store, KindReceive, fmt.Sprint("order-", id), buildVersion(id, 0))
+		requireSuccess(b, appendEntries(store, buildSaved(id)))
+	}
+}

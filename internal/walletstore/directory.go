@@ -64,6 +64,9 @@ type Config struct {
 	IsHost bool
 	// IsMoved makes Open take a copied database for the newest and only one, unless the commit log refutes that.
 	IsMoved bool
+	// WitnessDirectory, unless it is empty, is a directory on another volume; see [GetWitnessDirectory].
+	// A file below it then shows Open that Directory has returned to a snapshot.
+	WitnessDirectory string
 	// IsReadOnly makes Open keep its own changes, such as a migration, in memory. See [Database.RefuseChanges].
 	IsReadOnly bool
 	// SkipsLostCommit, with IsReadOnly, opens the older copy that precedes a lost record of the write-ahead log.

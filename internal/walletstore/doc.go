@@ -150,6 +150,10 @@
 // operations that a replacement of a damaged wallet lacks, those in a restored backup, and those that it lacks of the log in its directory. A converted database has file
 // ID 0 and commit count 1, so the return of its source is a rollback of every commit since the first.
 //
+// The witness of wallet.db is lodestone-wallets-UID/NAME in [Config.WitnessDirectory]. UID is the directory's owner, and
+// NAME the first 16 bytes, in hexadecimal, of the key "lodestone witness INODE BIRTH_TIME PATH" of wallet.db. The
+// file has the fields of package treefile, then PATH, which is absolute and has no links.
+//
 // wallet.rollback is a JSON object of version 2. gap is the latest one of the whole directory, and restore_due is true
 // until every wallet has it. had_restored_file says whether host.restored is older than that gap. database_id is the
 // inode and birth time of wallet.db. Another identity, or a missing wallet.rollback, shows the database to be a copy.

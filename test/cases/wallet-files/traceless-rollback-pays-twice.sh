@@ -11,7 +11,9 @@ if ! is_control; then
 	for path in snapshot/*; do cat "$path" >"payer/${path#*/}"; done
 	diff -r snapshot payer || abort_case "the wallet's files differ from the snapshot"
 fi
-run_setup wallet check --dir payer
+[ -z "${loses_witness:-}" ] || rm -r /dev/shm/lodestone-wallets-* || abort_case "the wallet has no witness"
+# A wallet that has noticed the rollback has an unfinished restore, which gives exit code 13.
+"$lodestone" wallet check --dir payer; [[ $? =~ ^(0|13)$ ]] || abort_case "the check failed"
 "$lodestone" wallet send 3 --dir payer --out second --yes --idempotency-key invoice-1
 [ $? != 15 ] || { echo "PASS: the repeated send is refused"; exit 0; }
 run_setup wallet receive first --dir shop
