@@ -95,8 +95,8 @@ func (h *Host) replaceIfDamaged(id string) (number uint32, isReplaced bool, err 
 }
 
 // OpenDamagedHost opens read-only a host for which [OpenHost] may return [ErrCorrupt], for a backup with SkipDamaged.
-// If its write-ahead log has lost a commit, the result is the host before that commit. The backup then refuses the
-// idempotency keys of the later sends and mints, unless wallet.db.commits is lost too.
+// If its write-ahead log has lost a commit, the result lacks only that one, and is fit only for a backup.
+// The backup then refuses the idempotency keys of that commit, unless wallet.db.commits is lost too.
 func OpenDamagedHost(ctx context.Context, directory string, options Options) (*Host, error) {
 	config := buildHostConfig(directory, options)
 	config.IsReadOnly, config.SkipsLostCommit = true, true

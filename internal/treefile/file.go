@@ -30,9 +30,9 @@ type File struct {
 	// lock excludes a process that reaches the file through a link in another directory.
 	lock io.Closer
 	path string
-	// skipsLostCommit is set by OpenBeforeLostCommit.
-	skipsLostCommit bool
-	cache           atomic.Pointer[pageCache]
+	// skipsLostCommit is set by OpenWithoutLostCommits. hasSkippedCommit means that it has met one.
+	skipsLostCommit, hasSkippedCommit bool
+	cache                             atomic.Pointer[pageCache]
 	// orphansByBranch maps the reference of a damaged branch to its orphanIndex.
 	orphansByBranch sync.Map
 	// transactions counts those that are running.
@@ -131,9 +131,10 @@ func Open(fileSystem vfs.FS, path string) (*File, error) {
 	return openExisting(fileSystem, path, false)
 }
 
-// OpenBeforeLostCommit is Open that ends the write-ahead log at a record for which Open returns [ErrLostCommit].
-// The later records stay in the file and could follow a new one, so fileSystem must be one of [vfs.NewOverlay].
-func OpenBeforeLostCommit(fileSystem vfs.FS, path string) (*File, error) {
+// OpenWithoutLostCommits is Open that skips each record of the write-ahead log for which Open returns [ErrLostCommit],
+// and applies the later ones. Any row may then be stale or missing, so [Transaction.Salvage] always reports damage.
+// No commit may make that state durable, so fileSystem must be one of [vfs.NewOverlay].
+func OpenWithoutLostCommits(fileSystem vfs.FS, path string) (*File, error) {
 	return openExisting(fileSystem, path, true)
 }
 

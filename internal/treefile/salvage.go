@@ -35,7 +35,7 @@ func (t *Transaction) Salvage(start, end []byte, visit SalvageVisitor) (isDamage
 		err = s.visitEntries(t.base.root.entries, t.base.Height, keyRange{start, end}, true, true)
 	}
 	visitChanges(len(changes))
-	return s.isDamaged, err
+	return s.isDamaged || t.file.hasSkippedCommit, err
 }
 
 type salvager struct {

@@ -19,7 +19,7 @@ const (
 	logPayloadSize = PageSize - logHeaderSize
 	// recordHeaderSize is the size of the commit count and the sequence, which precede the changes of a record.
 	recordHeaderSize = 16
-	// lookAheadSlotCount is how far Open searches beyond the end of the log for a record that shows a lost one.
+	// lookAheadSlotCount is how far Open searches beyond the end marker of the log for a record that shows a lost one.
 	lookAheadSlotCount = 256
 
 	// A file has one slot for filePagesPerSlot pages, rounded down to a power of two. maxLogSlotCount bounds the
@@ -249,11 +249,16 @@ func (f *File) replayLog() (repairs []pageRepair, err error) {
 		record, recordRepairs, err := f.readRecord(log, head.position)
 		if err != nil {
 			return nil, err
-		} else if record == nil && f.skipsLostCommit {
-			return repairs, nil
-		} else if record == nil {
-			erasures, err := f.checkLogEnd(log, head.position)
-			return append(repairs, erasures...), err
+		}
+		if record == nil {
+			next, erasures, err := f.findNextRecord(log, head.position)
+			if err != nil || next == head.position {
+				return append(repairs, erasures...), err
+			} else if !f.skipsLostCommit {
+				return nil, fmt.Errorf("%s: %w: both copies of a page of record %d are unreadable", f.path, ErrLostCommit, head.position)
+			}
+			head.position, f.hasSkippedCommit = next, true
+			continue
 		}
 		if head.layers[layerActive] == nil {
 			head.layers[layerActive] = newMemtable()
@@ -267,21 +272,24 @@ func (f *File) replayLog() (repairs []pageRepair, err error) {
 	}
 }
 
-// checkLogEnd returns ErrLostCommit if a record follows the unreadable one at end, which was then acknowledged.
-// Otherwise it returns the erasure of an interrupted record, which a second interrupted append could make readable.
-func (f *File) checkLogEnd(log *logExtent, end uint64) (erasures []pageRepair, err error) {
-	for position := end; position < min(end+lookAheadSlotCount, log.Start+uint64(log.SlotCount)); position++ {
+// findNextRecord returns the position of the first record after the unreadable one at end, which was then acknowledged.
+// Without one it returns end, and the erasure of an interrupted record, which a second interrupted append could make readable.
+// It searches the whole ring unless end has the marker of writeRecord, because a lost record may have any length.
+func (f *File) findNextRecord(log *logExtent, end uint64) (next uint64, erasures []pageRepair, err error) {
+	for position, limit := end, log.Start+uint64(log.SlotCount); position < limit; position++ {
 		page, header, _, err := f.readSlot(log, position)
 		switch {
 		case err != nil:
-			return nil, err
+			return 0, nil, err
 		case page != nil && header.recordPosition > end:
-			return nil, fmt.Errorf("%s: %w: both copies of a page of record %d are unreadable", f.path, ErrLostCommit, end)
+			return header.recordPosition, nil, nil
 		case page != nil && position == end && header.pageCount > 0:
 			erasures = []pageRepair{{log.getSlotOffset(end), make([]byte, logSlotSize)}}
+		case page != nil && position == end:
+			limit = min(limit, end+lookAheadSlotCount)
 		}
 	}
-	return erasures, nil
+	return end, erasures, nil
 }
 
 func (f *File) readRemainder(stored reference) (*memtable, error) {

@@ -352,3 +352,34 @@ func TestPagesOfTwoInterruptedAppendsMakeNoRecord(t *testing.T) {
 		t.Error("the first slot of the interrupted record is not erased")
 	}
 }
+
+// zeroSlots returns a file system with content, in which count slots of log are zero from position on.
+func zeroSlots(t *testing.T, content []byte, log *logExtent, position uint64, count int) *memfs.FS {
+	var offsets []int64
+	for index := range uint64(count) {
+		offsets = append(offsets, log.getSlotOffset(position+index), log.getSlotOffset(position+index)+PageSize)
+	}
+	return zeroPages(t, content, offsets...)
+}
+
+func TestCommitsAfterALostRecordOfAnyLengthAreSalvaged(t *testing.T) {
+	const longPageCount = lookAheadSlotCount + 8
+	fileSystem, _ := createFile(t)
+	file := openWithLog(t, fileSystem)
+	commitRow(t, file, model{}, "d", strings.Repeat("0", 1024*filePagesPerSlot*PageSize))
+	requireSuccess(t, file.Update(func(rows *Transaction) error { return rows.Delete([]byte("d")) }))
+	log, expected := file.current.log, model{}
+	commitRow(t, file, expected, "a", "before")
+	commitRow(t, file, model{}, "b", strings.Repeat("1", longPageCount*logPayloadSize))
+	commitRow(t, file, expected, "c", "after")
+	for _, lostCount := range []int{1, longPageCount} {
+		damaged := zeroSlots(t, readContent(t, fileSystem), &log, log.Start+1, lostCount)
+		if _, err := Open(damaged, testPath); !errors.Is(err, ErrLostCommit) {
+			t.Fatalf("error is %v without %d slots, expected ErrLostCommit", err, lostCount)
+		}
+		salvaged, err := OpenWithoutLostCommits(damaged, testPath)
+		requireSuccess(t, err)
+		requireRows(t, salvaged, expected)
+		requireSuccess(t, salvaged.Close())
+	}
+}

@@ -69,7 +69,8 @@ type Config struct {
 	WitnessDirectory string
 	// IsReadOnly makes Open keep its own changes, such as a migration, in memory. See [Database.RefuseChanges].
 	IsReadOnly bool
-	// SkipsLostCommit, with IsReadOnly, opens the older copy that precedes a lost record of the write-ahead log.
+	// SkipsLostCommit, with IsReadOnly, opens a database without the lost records of its write-ahead log.
+	// Its wallets may be inconsistent, so [Database.Export] salvages them.
 	SkipsLostCommit bool
 	// Key, unless it is nil, replaces the key file in Open. [Database.SetPassphrase] then creates that file.
 	Key *Key

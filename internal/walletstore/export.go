@@ -25,6 +25,7 @@ func (s *Store) Export(ctx context.Context, skipsDamage bool) *Backup {
 
 // Export is [Store.Export] for all wallets of a host. Each wallet is read at another instant.
 func (d *Database) Export(ctx context.Context, skipsDamage bool) *Backup {
+	skipsDamage = skipsDamage || d.config.SkipsLostCommit
 	return &Backup{Key: d.Key, records: func(yield func(record, error) bool) {
 		// A state that is older than the ledgers only repeats repairs. Without one, all since the first start would be.
 		state, err := d.ReadRepairState()

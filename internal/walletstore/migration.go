@@ -41,7 +41,7 @@ func migrateAndOpenFile(ctx context.Context, config *Config, key Key) (*file, er
 	opened, err := wrapTree(config, &key.Seed, directory.OpenDatabase)
 	if errors.Is(err, treefile.ErrLostCommit) && config.SkipsLostCommit && config.IsReadOnly {
 		opened, err = wrapTree(config, &key.Seed, func() (*treefile.File, error) {
-			return treefile.OpenBeforeLostCommit(config.FS, config.getPath(databaseFileName))
+			return treefile.OpenWithoutLostCommits(config.FS, config.getPath(databaseFileName))
 		})
 	}
 	if err != nil {
