@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -76,8 +77,10 @@ func (h *Host) replaceIfDamaged(id string) (number uint32, isReplaced bool, err 
 	damaged, err := h.database.OpenStore(account.Number)
 	if err != nil {
 		return 0, false, err
-	} else if damaged.DamageErr() == nil {
-		return 0, false, loadErr
+	}
+	// A load reads neither the closed operations nor the whole index.
+	if err := damaged.VerifyRows(); damaged.DamageErr() == nil {
+		return 0, false, cmp.Or(loadErr, err)
 	}
 	replacement, err := damaged.Replace()
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -146,4 +147,23 @@ func TestSalvagedSendWithoutItsProgressCanBeCancelled(t *testing.T) {
 	}
 	requireEqual(t, "sent count", w.Balance().Sent, 0)
 	requireHistoryAddsUp(t, w.Wallet, 200)
+}
+
+func TestRecoverWalletReplacesDamageThatNoRequestHasMet(t *testing.T) {
+	payer, directory := createTestWallet(t, 1), createDirectory()
+	host := createTestHost(t, directory)
+	shop := must(host.CreateWallet(t.Context(), "shop"))
+	receivePayment(t, shop, sendCoins(t, payer.Wallet, 1).Payment)
+	// So many operations give the history leaves that neither a load nor a restore reads.
+	var ids []wallet.OperationID
+	for range 150 {
+		ids = append(ids, must(shop.Rotate(t.Context(), wallet.RotateRequest{})).ID)
+	}
+	requireError(t, host.Close(), nil)
+	damageRow(t, directory, historyTable, ids[len(ids)/2])
+	host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
+	defer host.Close()
+	must(host.Wallet("shop"))
+	must(host.RecoverWallet(t.Context(), "shop"))
+	requireError(t, host.WriteBackup(t.Context(), io.Discard, wallet.BackupOptions{}), nil)
 }

@@ -13,8 +13,13 @@ const completeHeaderPrefix = "c3"
 // incompleteHeaderTag is the tag of the first record of any other commit log.
 var incompleteHeaderTag = Tag([]byte("lodestone c1"))
 
+// NeedsFullBackfill reports whether the commit log is unusable, or no [File.BackfillTags] of its version has read all rows.
+func (f *File) NeedsFullBackfill() bool {
+	return f.log == nil || f.log.hasFailed || !f.log.isComplete && f.log.completeUntil.IsZero()
+}
+
 // BackfillTags adds the tags that the commit log lacks because it is new, or missed commits. It must follow OpenCommitLog
-// and precede every other Update. Unless the log is complete or unusable, it calls listMissing, which returns the tags
+// and precede every Update with tags. Unless the log is complete or unusable, it calls listMissing, which returns the tags
 // that the log must have for the rows written from since on, and that logged lacks. They get the last commit's count.
 func (f *File) BackfillTags(listMissing func(rows *Transaction, since time.Time, logged TagCounts) ([]Tag, error)) error {
 	if f.log == nil || f.log.hasFailed || f.log.isComplete {

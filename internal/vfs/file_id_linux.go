@@ -1,6 +1,8 @@
 package vfs
 
 import (
+	"os"
+	"path/filepath"
 	"runtime"
 	"time"
 
@@ -18,8 +20,24 @@ func (osFS) GetFileID(path string) (id FileID, err error) {
 	case unix.FUSE_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.V9FS_MAGIC:
 		return FileID{BirthTime: readBirthTime(path)}, nil // A mount may number the files anew.
 	default:
-		return FileID{Inode: status.Ino, BirthTime: readBirthTime(path)}, nil
+		id = FileID{Inode: status.Ino, BirthTime: readBirthTime(path)}
 	}
+	if id.BirthTime == 0 && uint32(fileSystem.Type) == unix.EXT4_SUPER_MAGIC && runtime.GOOS != "android" {
+		id.Generation = readGeneration(path)
+	}
+	return id, nil
+}
+
+// readGeneration returns FileID.Generation.
+func readGeneration(path string) uint32 {
+	const getVersion = unix.FS_IOC_GETFLAGS&^0xff00 | 'v'<<8 // FS_IOC_GETVERSION differs only in its type.
+	file, err := os.Open(filepath.Clean(path))
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	generation, _ := unix.IoctlGetUint32(int(file.Fd()), getVersion) // It is 0 after an error.
+	return generation
 }
 
 // readBirthTime returns FileID.BirthTime.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 )
 
 var errNoReadableWallet = fmt.Errorf("%w: no wallet of %s is readable, so it is damaged or from another key file", ErrCorrupt, databaseFileName)
@@ -72,6 +73,21 @@ func (s *Store) view(read func(transaction) error) error {
 		return s.DamageErr()
 	}
 	return s.database.config.addRecoveryAdvice(err)
+}
+
+// VerifyRows reads every row of s, so that [Store.DamageErr] then shows any damage. It returns that or another error.
+func (s *Store) VerifyRows() error {
+	return s.view(func(t transaction) error {
+		for key, value := range t.rows.Ascend(buildTablePrefix(s.number, 0), buildTablePrefix(s.number, math.MaxUint8)) {
+			if key[walletNumberSize] == tableIndex {
+				continue // It is not sealed.
+			}
+			if err := t.keys.decodeRow(key, value, func(input *decoder) { input.data = nil }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // writeIsolated is write, except that the damage of a hosted wallet undoes only its own changes.

@@ -151,12 +151,13 @@
 // ID 0 and commit count 1, so the return of its source is a rollback of every commit since the first.
 //
 // The witness of wallet.db is lodestone-wallets-UID/NAME in [Config.WitnessDirectory]. UID is the directory's owner, and
-// NAME the first 16 bytes, in hexadecimal, of the key "lodestone witness INODE BIRTH_TIME PATH" of wallet.db. The
+// NAME the first 16 bytes, in hexadecimal, of the key "lodestone witness INODE BIRTH PATH" of wallet.db,
+// where BIRTH is the sum of its birth time and generation. The
 // file has the fields of package treefile, then PATH, which is absolute and has no links.
 //
 // wallet.rollback is a JSON object of version 2. gap is the latest one of the whole directory, and restore_due is true
 // until every wallet has it. had_restored_file says whether host.restored is older than that gap. database_id is the
-// inode and birth time of wallet.db. Another identity, or a missing wallet.rollback, shows the database to be a copy.
+// inode of wallet.db, and its birth time or generation. Another identity, or a missing wallet.rollback, shows the database to be a copy.
 // Version 1 has only restore_due and lost_keys.
 //
 // # Earlier formats

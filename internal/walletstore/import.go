@@ -101,8 +101,6 @@ func (i *importer) writeRecords(batch []record) error {
 				err = errInvalidContent
 			case item.entry != nil:
 				i.entries = append(i.entries, *item.entry)
-			case item.revision != nil:
-				err = i.reviseOperation(t, item.revision)
 			default:
 				err = i.writeOperation(t, item.operation)
 			}
@@ -148,17 +146,6 @@ func (i *importer) writeOperation(t transaction, operation *Operation) error {
 	for _, term := range listTerms(operation) {
 		i.indexKeys = append(i.indexKeys, [indexKeySize]byte(t.keys.buildIndexKey(i.getNumber(), term, operation.ID)))
 	}
-	return t.putOperationRow(i.getNumber(), operation)
-}
-
-// reviseOperation gives a written operation the statuses, claim time and balance change of revision.
-func (i *importer) reviseOperation(t transaction, revision *Operation) error {
-	operation, err := t.readOperation(i.getNumber(), revision.ID)
-	if err != nil {
-		return err
-	}
-	operation.Coins, operation.StatusCounts = revision.Coins, revision.StatusCounts
-	operation.ClaimTime, operation.BalanceChange = revision.ClaimTime, revision.BalanceChange
 	return t.putOperationRow(i.getNumber(), operation)
 }
 

@@ -181,8 +181,6 @@ func convertRecord(source walletformat.Record) record {
 		}
 	case source.Operation != nil:
 		item.operation = convertOperation(source.Operation)
-	case source.Revision != nil:
-		item.revision = convertOperation(source.Revision)
 	case source.LostKeys != nil:
 		item.lostKeys = splitTags(source.LostKeys)
 	}

@@ -27,8 +27,6 @@ type record struct {
 	lostKeys []treefile.Tag
 	// repairState is that of a host, and is older than the wallets of the backup.
 	repairState []byte
-	// revision, which only an earlier format has, corrects the preceding operation with its ID.
-	revision *Operation
 	// Only the migration of a host has these: isDamaged ends a wallet whose rows
 	// are incomplete, and isUnreadableWallet stands for one without an identity.
 	isDamaged, isUnreadableWallet bool

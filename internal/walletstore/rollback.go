@@ -75,6 +75,12 @@ func (d *Database) handleRollback() error {
 		return convertTreeError(err)
 	}
 	d.setLostKeys(splitTags(record.LostKeys))
+	// A history of v0.5.0 or earlier, or from a backup, has no complete commit log, and so is corrected once.
+	if d.file.tree.NeedsFullBackfill() {
+		if err := d.correctOwnReceives(); err != nil {
+			return err
+		}
+	}
 	if err := d.backfillCommitLog(); err != nil {
 		return err
 	}
@@ -102,13 +108,22 @@ func (d *Database) completeDueGap(record rollbackRecord) error {
 func (d *Database) detectCopy(record *rollbackRecord) error {
 	path := d.config.getPath(databaseFileName)
 	id, err := d.config.FS.GetFileID(path)
-	if err != nil || id == record.DatabaseID && !record.isMissing {
+	if err != nil {
 		return err
 	}
 	isCopy := id.Differs(record.DatabaseID)
+	if !isCopy {
+		id = id.Merge(record.DatabaseID) // A field that cannot be read now must still show a later copy.
+	}
+	if id == record.DatabaseID && !record.isMissing {
+		return nil
+	}
 	if record.isMissing {
 		// A directory of links may be recreated for each start. Any other has been copied without its record.
-		target, _ := d.config.FS.ResolveLink(path) // It fails only for a link, since the database is open.
+		target, err := d.config.FS.ResolveLink(path)
+		if err != nil && !errors.Is(err, fs.ErrPermission) { // Root may not resolve another user's link.
+			return err
+		}
 		isCopy = target == path
 	}
 	if isCopy && !d.config.IsMoved && !record.IsRestoreDue {

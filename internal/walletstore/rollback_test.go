@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"example.com/lodestone/internal/treefile"
@@ -107,5 +109,45 @@ func TestUnusableCommitLogLeavesAnIntactWalletAlone(t *testing.T) {
 		storeOperation(t, store, KindSend, "b", buildVersion(2, 1))
 		requireSuccess(t, store.database.Close(), os.WriteFile(path, older, 0o600))
 		requireRollbackState(t, openStore(t, config), true, "b")
+	}
+}
+
+// fileIDFS gives every file the ID id, and fails ResolveLink with linkErr unless that is nil.
+type fileIDFS struct {
+	vfs.FS
+	id      vfs.FileID
+	linkErr error
+}
+
+func (f fileIDFS) GetFileID(string) (vfs.FileID, error) { return f.id, nil }
+
+func (f fileIDFS) ResolveLink(path string) (string, error) {
+	if f.linkErr != nil && filepath.Base(path) == databaseFileName {
+		return "", f.linkErr
+	}
+	return f.FS.ResolveLink(path)
+}
+
+func TestFailedReadOfTheBirthTimeHidesNoLaterCopy(t *testing.T) {
+	config := buildConfig(t)
+	requireSuccess(t, Create(t.Context(), config, &sampleBackup))
+	for _, birthTime := range []int64{1, 0, 2} {
+		config.FS = fileIDFS{FS: vfs.OS, id: vfs.FileID{Inode: 1, BirthTime: birthTime}}
+		if gap := sendAndClose(t, config); gap.IsOpen != (birthTime == 2) {
+			t.Errorf("with the birth time %d the gap is %+v", birthTime, gap)
+		}
+	}
+}
+
+func TestFailedReadOfALinkHidesNoCopyWithoutARollbackRecord(t *testing.T) {
+	config := buildConfig(t)
+	requireSuccess(t, Create(t.Context(), config, &sampleBackup), os.Remove(config.getPath(rollbackFileName)))
+	failing := config
+	failing.FS = fileIDFS{FS: vfs.OS, linkErr: syscall.EIO}
+	if _, err := Open(t.Context(), failing); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("error is %v, expected EIO", err)
+	}
+	if gap := sendAndClose(t, config); !gap.IsOpen {
+		t.Errorf("the gap is %+v, expected an open one", gap)
 	}
 }

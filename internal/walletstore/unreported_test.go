@@ -109,3 +109,25 @@ func TestImportShowsAnOwnReceiveOfVersion2AsAClaim(t *testing.T) {
 		t.Errorf("history is %+v, expected that the receive has claimed the first coin of the send", operations)
 	}
 }
+
+func TestOpenCorrectsAnOwnReceiveThatALaterReleaseKept(t *testing.T) {
+	store := createStore(t, buildConfig(t))
+	config := store.database.config
+	received, unclaimed := OperationCoin{Version: buildVersion(1, 1), Status: StatusSaved}, buildStart(KindSend, "").Started
+	for id := range coin.ID(MaxSummaryCoins) {
+		unclaimed.AddCoin(OperationCoin{Version: buildVersion(id+2, 1)})
+	}
+	store.AddOperation(Operation{Kind: KindSend}, append(unclaimed.Coins, received))
+	store.AddOperation(Operation{Kind: KindReceive}, []OperationCoin{received})
+	requireSuccess(t, store.database.Close())
+	for range 2 {
+		requireSuccess(t, os.Remove(config.getPath(commitLogName))) // That of v0.5.0 is incomplete too.
+		store = openStore(t, config)
+		operations := listOperations(t, store)
+		summary, err := store.FindSummary(operations[0].ID)
+		requireSuccess(t, err, store.database.Close())
+		if summary.StatusCounts[StatusGone] != 1 || operations[0].StatusCounts != summary.StatusCounts || operations[0].BalanceChange != -1 || operations[1].BalanceChange != 1 {
+			t.Fatalf("history is %+v, expected that the receive has claimed the last coin of the send", operations)
+		}
+	}
+}

@@ -83,7 +83,8 @@ func (d *Database) openWitnessFile() (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	name := deriveKey(&d.Seed, fmt.Sprintf("lodestone witness %d %d %s", id.Inode, id.BirthTime, databasePath))[:witnessNameSize]
+	info := fmt.Sprintf("lodestone witness %d %d %s", id.Inode, id.BirthTime+int64(id.Generation), databasePath)
+	name := deriveKey(&d.Seed, info)[:witnessNameSize]
 	file, err := config.FS.OpenVolatile(filepath.Join(directory, hex.EncodeToString(name)))
 	if err != nil {
 		return nil, err

@@ -96,7 +96,7 @@ func TestWitnessBeginsNoFalseGap(t *testing.T) {
 		},
 		"busier clone": func(t *testing.T, config *Config) {
 			clone := *config
-			clone.FS, clone.Directory = constantIDFS{vfs.OS}, t.TempDir()
+			clone.Directory = t.TempDir()
 			requireSuccess(t, os.CopyFS(clone.Directory, os.DirFS(config.Directory)))
 			sendAndClose(t, clone)
 		},
@@ -106,7 +106,7 @@ func TestWitnessBeginsNoFalseGap(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := buildWitnessedConfig(t)
-			config.FS = constantIDFS{vfs.OS}
+			config.FS = fileIDFS{FS: vfs.OS, id: vfs.FileID{Inode: 1}} // The clones of a volume share their IDs.
 			requireSuccess(t, createStore(t, config).database.Close())
 			sendAndClose(t, config)
 			disturb(t, &config)
@@ -116,11 +116,6 @@ func TestWitnessBeginsNoFalseGap(t *testing.T) {
 		})
 	}
 }
-
-// constantIDFS gives every file the same ID, as the clones of a volume do.
-type constantIDFS struct{ vfs.FS }
-
-func (constantIDFS) GetFileID(string) (vfs.FileID, error) { return vfs.FileID{Inode: 1}, nil }
 
 // persistentWitnessFS keeps the files below witnessDirectory on the real file system, so that they survive a crash.
 type persistentWitnessFS struct {

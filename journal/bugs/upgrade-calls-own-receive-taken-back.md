@@ -7,6 +7,6 @@ An independent tester, a model, let 3ef1663 receive its own payment, upgraded, a
 **Fix.** Every import, of a directory or of a backup, marks a coin of a send as claimed if a later receive has saved the same version. Current data never has both, so the rule needs no version check.
 Correcting only `cancel` was rejected, since the history would have stayed wrong.
 
-**Cost.** An import keeps one map entry for each coin that a wallet has taken back. A wallet that 23ae138 has already converted stays wrong until it is backed up and restored.
+**Cost.** An import keeps one map entry for each coin that a wallet has taken back. A wallet that 23ae138 had already converted stayed wrong, until [the correction moved to `Open`](stepwise-upgrade-calls-own-receive-taken-back.md).
 
 **Test.** `TestImportShowsAnOwnReceiveOfVersion2AsAClaim`.

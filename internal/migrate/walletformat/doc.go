@@ -22,8 +22,8 @@
 // and keeps the original as wallet.db.v2. If wallet.db is a symbolic link, its target is converted in place. So is
 // tokens.db, a bbolt file with the bucket token-digests-1. A backup has a gzip stream of records.
 //
-// In versions 1 and 2, a receive without a key has no request digest, and a send that its own wallet received looks
-// like one that was taken back. Both are corrected.
+// In versions 1 and 2, a receive without a key has no request digest, which is added. A send that its own wallet
+// received looks like one that was taken back. Package walletstore corrects that, since version 3 kept such rows.
 //
 // # Version 3, of v0.3.0 and v0.4.0
 //

@@ -39,6 +39,11 @@ func (r *Reader) readLog(fileSystem vfs.FS, path string) (Records, error) {
 	return state.listRecords(), nil
 }
 
+type coinPosition struct {
+	operation *Operation
+	index     int
+}
+
 // logState is the wallet that the records of a log or backup of version 1 describe.
 type logState struct {
 	reader     *Reader

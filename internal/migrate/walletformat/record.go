@@ -52,8 +52,6 @@ type Record struct {
 	Identity  *Identity
 	Entry     *client.Entry
 	Operation *Operation
-	// Revision replaces the earlier Operation with its ID. It differs only in statuses, claim time and balance change.
-	Revision *Operation
 	// Remainder ends a wallet whose operations' balance changes lack that many coins.
 	Remainder int
 	// LostKeys holds concatenated tags.
@@ -142,22 +140,14 @@ func unseal(aead cipher.AEAD, sealed, additionalData []byte) *fieldReader {
 func (r *Reader) correctRecords(records Records) Records {
 	return func(yield func(Record, error) bool) {
 		var intents intentTokens
-		var sends ownReceives
 		for record, err := range records {
-			var revisions []*Operation
 			switch {
 			case record.Identity != nil:
-				intents, sends = intentTokens{}, ownReceives{}
+				intents = intentTokens{}
 			case record.Entry != nil:
 				intents.addEntry(record.Entry)
 			case record.Operation != nil:
 				r.addRequestDigest(record.Operation, intents)
-				revisions = sends.addOperation(record.Operation)
-			}
-			for _, revision := range revisions {
-				if !yield(Record{Revision: revision}, nil) {
-					return
-				}
 			}
 			if !yield(record, err) {
 				return
