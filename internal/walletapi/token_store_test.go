@@ -205,7 +205,7 @@ func TestVersion1TokenStoreRevivesNoTokenThatWasReplacedBeforeAndAfterTheUpgrade
 }
 
 func TestTokenStoresOfEarlierReleasesKeepTheirTokens(t *testing.T) {
-	for _, release := range []string{"v0.3.0", "v0.4.0"} {
+	for _, release := range []string{"v0.3.0", "v0.4.0", "v0.5.0"} {
 		fixture, directory := "../../wallet/testdata/release-"+release, t.TempDir()
 		copyErr := os.CopyFS(directory, os.DirFS(fixture+"/host"))
 		content, readErr := os.ReadFile(filepath.Join(directory, tokenStoreFileName))
