@@ -65,3 +65,5 @@ The random schedules had missed the bug, because each of their copies began with
 The checker had accepted two repayments with the same coins. It now requires one stored `receive`, and only counts those of equal salts.
 
 With the hint, 10 of the 500 default seeds failed, the first at seed 8. With the salt, 6,000 seeds passed, in which a snapshot repeated 2,066 receives.
+
+**Later,** [one rule](bugs/change-and-refund-rule.md) replaced the other inferences, and [transfers during a search](bugs/forgotten-key-after-gap.md) got a salt too.

@@ -21,7 +21,9 @@ A rotate repeats its selection under the lock that stores it. A receive that owe
 
 ## What it cost
 
-No message and no write. But two histories leave the same bytes in the wallet and on the servers:
+No message and no write. In three alternating runs of `BenchmarkKeyedPayment` on an overloaded machine, a payment took 9 to 21 ms before and 11 to 18 ms after, with about 1,230 allocations in both.
+
+But two histories leave the same bytes in the wallet and on the servers:
 
 1. The wallet restarts with a pending receive. Meanwhile a rival has won one coin, and moved it on.
 2. A snapshot holds that pending receive. The original has kept the payment, and has spent one coin, perhaps as change.
@@ -42,4 +44,5 @@ These options were rejected by reasoning, and not built:
 
 Each failed before the change: `TestRotateTakesNoCoinThatHasChangedSinceItsPlan`, `TestOneOfTwoRequestsGetsTheCoinOfASharedTransfer`, `TestRestartedWalletRefundsAfterACoinHasMovedOn`,
 `TestMovedWalletRefundsAfterACoinHasMovedOn` and `TestRestoredReceiveRefundsNoPaymentThatItsOriginalHasKept`. `TestRepaymentNeedsTheOwnMemoOnEveryCoinOfTheSeed` has the rule's table.
-The simulator's checker no longer accepts a withheld repayment in a wallet that has forgotten nothing.
+The simulator's checker no longer accepts a withheld repayment in a wallet that has forgotten nothing, and 8,000 of its seeds passed.
+The case `upgrade-keeps-pending-change` finishes the unsalted receives of v0.5.0.

@@ -8,4 +8,4 @@ A tester, which is a model, saw it once. `resume` stored the change of a pending
 
 **Rejected.** An error: the sale is good, and a shop may cancel unclaimed change on purpose. `change` without its text: programs expect one there. Skipping change in `cancel --all`: the wallet does not know whether a keyed result was read.
 
-**Test.** `TestRepeatReturnsNoCancelledChange`.
+**Tests.** `TestRepeatReturnsNoCancelledChange`, and the script `repeat-returns-cancelled-change`.
