@@ -21,14 +21,15 @@ var (
 
 // CloseAccountOptions configures [Host.CloseAccount].
 type CloseAccountOptions struct {
-	// AllowCoins also closes a wallet that has coins, which only [Host.ClosedAccount] can then spend or repair.
+	// AllowCoins also closes a wallet that has coins, which only [Host.ClosedAccount] can then spend.
 	AllowCoins bool
-	// AllowPending, with AllowCoins, does not wait for pending transfers. Nothing then reports their outcomes, so it is for an account that was closed before a restore.
+	// AllowPending, with AllowCoins, leaves the pending transfers to [Host.Run]. Their callers may get
+	// [ErrAccountClosed] instead of the outcome, so it is for an account that was closed before a restore.
 	AllowPending bool
 }
 
-// CloseAccount durably and permanently ends all calls and background work of the wallet id. The host keeps its
-// history and coins for [Host.ClosedAccount], and never reuses id, from which its seed derives. A repeat
+// CloseAccount durably and permanently ends all calls of the wallet id. The host keeps its history and coins for
+// [Host.ClosedAccount]; it still repairs and counts them, and notices claims. It never reuses id, from which its seed derives. A repeat
 // succeeds. With AllowCoins it first finishes the pending transfers, for up to [DefaultTimeout] plus 1 ms for each coin, and meanwhile
 // refuses new changes with [ErrBusy]. The errors to expect are [ErrNotEmpty], [ErrNoQuorum] and those of [Host.Wallet].
 func (h *Host) CloseAccount(id string, options CloseAccountOptions) error {
@@ -47,20 +48,15 @@ func (h *Host) CloseAccountContext(ctx context.Context, id string, options Close
 		defer w.closingCount.Add(-1)
 	}
 	// A call that has passed the check of closingCount may still start a transfer.
-	for err = w.markClosed(ctx, options); errors.Is(err, errTransferPending); err = w.markClosed(ctx, options) {
+	for err = w.attemptClosure(ctx, options); errors.Is(err, errTransferPending); err = w.attemptClosure(ctx, options) {
 		if err := w.finishIntents(ctx); err != nil {
 			return err
 		}
 	}
-	if err := w.syncAfter(err); err != nil || options.AllowPending {
+	if err := w.syncAfter(err); err != nil {
 		return err
 	}
-	// Only the result of ClosedAccount can finish the account's transfers to other accounts.
-	sends, err := w.store.ListAddressedSends()
-	if len(sends) > 0 {
-		_, err = h.ClosedAccount(id)
-	}
-	return err
+	return h.resumeClosedAccount(ctx, w)
 }
 
 // finishIntents drives and settles the pending transfers of an account that is being closed, and reports none of them.
@@ -89,22 +85,22 @@ func (w *Wallet) finishIntents(ctx context.Context) error {
 
 var errTransferPending = errors.New("the account has a pending transfer")
 
-// markClosed queues the closure of the account if options allow it in the present state, and ctx is not cancelled.
-func (w *Wallet) markClosed(ctx context.Context, options CloseAccountOptions) (err error) {
+// attemptClosure queues the closure of the account if options allow it in the present state, and ctx is not cancelled.
+func (w *Wallet) attemptClosure(ctx context.Context, options CloseAccountOptions) (err error) {
+	var sendCount uint32
+	w.client.RunLocked(func(locked client.Locked) { sendCount, err = w.sendCount, w.checkClosure(ctx, locked, options) })
+	awaitsTransfers := !options.AllowCoins || !options.AllowPending
+	if err == nil && awaitsTransfers && !w.store.IsAccountClosed() {
+		err = w.finishOwnTransfers(ctx, options)
+	}
 	w.client.RunLocked(func(locked client.Locked) {
-		switch balance := locked.GetBalance(); {
-		case w.store.IsAccountClosed():
-		case errors.Is(ctx.Err(), context.Canceled):
-			err = ctx.Err()
-		case options.AllowCoins:
-			if !options.AllowPending && (locked.HasIntents() || locked.HasReservations()) {
-				err = errTransferPending
-			}
-		case locked.IsRestoring():
-			err = fmt.Errorf("%w: the restore of wallet %q is unfinished, and may find coins", ErrNotEmpty, w.ID())
-		case balance != client.Balance{}:
-			err = fmt.Errorf("%w: wallet %q has %d owned coins, %d in a pending transfer, and %d sent that no check has seen claimed",
-				ErrNotEmpty, w.ID(), balance.Owned, balance.Incoming+balance.Rotating, balance.Sent)
+		if w.store.IsAccountClosed() {
+			err = nil
+			return
+		}
+		err = cmp.Or(err, w.checkClosure(ctx, locked, options))
+		if err == nil && awaitsTransfers && w.sendCount != sendCount {
+			err = errTransferPending
 		}
 		if err == nil {
 			w.storeHostGap(locked)
@@ -114,6 +110,24 @@ func (w *Wallet) markClosed(ctx context.Context, options CloseAccountOptions) (e
 		}
 	})
 	return err
+}
+
+// checkClosure returns why ctx or the account's own ledger prevents its closure under options, or nil.
+func (w *Wallet) checkClosure(ctx context.Context, locked client.Locked, options CloseAccountOptions) error {
+	switch balance := locked.GetBalance(); {
+	case errors.Is(ctx.Err(), context.Canceled):
+		return ctx.Err()
+	case options.AllowCoins:
+		if !options.AllowPending && (locked.HasIntents() || locked.HasReservations()) {
+			return errTransferPending
+		}
+	case locked.IsRestoring():
+		return fmt.Errorf("%w: the restore of wallet %q is unfinished, and may find coins", ErrNotEmpty, w.ID())
+	case balance != client.Balance{}:
+		return fmt.Errorf("%w: wallet %q has %d owned coins, %d in a pending transfer, and %d sent that no check has seen claimed",
+			ErrNotEmpty, w.ID(), balance.Owned, balance.Incoming+balance.Rotating, balance.Sent)
+	}
+	return nil
 }
 
 // checkAccount returns the error with which a closed or closing account refuses the new request, or nil.
@@ -160,15 +174,16 @@ func (h *Host) IsKeyUnusedByIdleWallet(id, key string) bool {
 
 // HostBalance is a result of [Host.Balance].
 type HostBalance struct {
-	// Balance is the sum over the wallets. RestoreUnfinished is set if any has it.
+	// Balance is the sum over the open and the closed accounts. RestoreUnfinished is set if any has it.
 	Balance
+	// WalletCount counts the open accounts.
 	WalletCount int `json:"wallet_count"`
 	// RestoringCount and DamagedCount count the wallets whose restore is unfinished, and those that the sum omits.
 	RestoringCount int `json:"restoring_count"`
 	DamagedCount   int `json:"damaged_count"`
 }
 
-// Balance adds up the stored balances of the open accounts. It asks no server, and loads no wallet.
+// Balance adds up the stored balances of all accounts, also the closed ones. It asks no server, and loads no wallet.
 // A coin that one hosted wallet has paid to another also counts as sent until the payer sees the claim.
 func (h *Host) Balance() HostBalance {
 	totals := h.database.Catalog.GetTotals()
@@ -179,5 +194,5 @@ func (h *Host) Balance() HostBalance {
 	}
 }
 
-// CountCoins is [Wallet.CountCoins] for the sum of the open accounts.
+// CountCoins is [Wallet.CountCoins] for the sum of all accounts.
 func (h *Host) CountCoins() Balance { return convertCounts(h.database.Catalog.GetTotals().Balance) }

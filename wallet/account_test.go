@@ -29,13 +29,13 @@ func TestClosedAccountStaysClosedAndPaysOutItsCoins(t *testing.T) {
 	requireError(t, err, wallet.ErrAccountClosed)
 
 	restored := restoreHost(t, writeHostBackup(t, host))
-	requireEqual(t, "restoring count", restored.Balance().RestoringCount, 2)
+	requireEqual(t, "restoring count", restored.Balance().RestoringCount, 4)
 	requireError(t, host.Close(), nil)
 	reopened := must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
 	defer reopened.Close()
 	for _, h := range []*wallet.Host{restored, reopened} {
 		balance := h.Balance()
-		requireEqual(t, "wallets and coins", fmt.Sprint(h.ListWallets("", 0), h.WalletCount(), balance.WalletCount, balance.Owned, balance.Sent), "[alice bob] 2 2 2 1")
+		requireEqual(t, "wallets and coins", fmt.Sprint(h.ListWallets("", 0), h.WalletCount(), balance.WalletCount, balance.Owned, balance.Sent), "[alice bob] 2 2 5 1")
 		_, findErr := h.Wallet("moved")
 		_, createErr := h.CreateWallet(t.Context(), "moved")
 		_, recoverErr := h.RecoverWallet(t.Context(), "moved")

@@ -172,18 +172,11 @@ func (w *Wallet) deliverOpenSends(ctx context.Context) (hasAny bool) {
 	defer cancel()
 	sends, listErr := w.store.ListAddressedSends()
 	for _, send := range sends {
-		_, _, err := w.deliverSend(ctx, send.ID)
+		_, err := w.finishTransfer(ctx, send.ID)
 		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrNotExist) || errors.Is(err, ErrCorrupt) {
 			slog.Warn("a transfer between accounts waits for the operator",
 				"wallet", w.ID(), "id", send.ID, "error", err)
 		}
 	}
 	return len(sends) > 0 || listErr != nil
-}
-
-// deliverPayoutSends is the claim watcher's part for a result of [Host.ClosedAccount], which that watcher skips.
-func (w *Wallet) deliverPayoutSends() {
-	for w.deliverOpenSends(context.Background()) && w.host.isRunningNow() {
-		time.Sleep(claim.MinDelay)
-	}
 }

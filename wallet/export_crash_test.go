@@ -60,3 +60,9 @@ func (h *Host) SetReadHook(hook func() error) {
 
 // IsClosureQueued reports whether a closure has marked w, perhaps without a sync.
 func (w *Wallet) IsClosureQueued() bool { return w.store.IsAccountClosed() }
+
+// DeliverSend is the step of a transfer that gives the payee the send id. It does not deliver the change.
+func (w *Wallet) DeliverSend(ctx context.Context, id OperationID) error {
+	_, _, err := w.deliverSend(ctx, uint64(id))
+	return err
+}

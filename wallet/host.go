@@ -70,10 +70,8 @@ type Host struct {
 	// searchLock admits one search for the coins of all wallets.
 	searchLock *semaphore.Weighted
 
-	// replacementMutex admits one replacement of a damaged wallet, or one addition to payouts.
+	// replacementMutex admits one replacement of a damaged wallet.
 	replacementMutex sync.Mutex
-	// payouts keeps the results of ClosedAccount in memory. replacementMutex guards it.
-	payouts []*Wallet
 
 	// mutex excludes lookups by ID during a creation or a change of the host's gap.
 	mutex sync.RWMutex

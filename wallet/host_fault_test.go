@@ -119,10 +119,8 @@ func TestSettlementContinuesAfterAFailedRead(t *testing.T) {
 	request := wallet.ReceiveRequest{Payment: sendCoins(t, payer.Wallet, 2).Payment, Amount: 1, IdempotencyKey: "order"}
 	runWithoutQuorum(t, func(ctx context.Context) {
 		requireOutcomes(t, must(shop.Receive(ctx, request)), "[pending pending]")
-		requireError(t, host.Close(), nil)
+		host = reopenHost(t, host, directory)
 	})
-	host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
-	t.Cleanup(func() { _ = host.Close() })
 	shop = must(host.Wallet("shop"))
 	var hasFailed atomic.Bool
 	host.SetReadHook(func() error {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/ledger"
@@ -17,7 +18,7 @@ import (
 type HostGap struct {
 	// Gap is the latest one of the whole host. Its wallets share the RestoreID.
 	Gap
-	// OpenCount counts the wallets with an open gap, also one of their own from [Host.RecoverWallet].
+	// OpenCount counts the open accounts with an open gap, also one of their own from [Host.RecoverWallet].
 	OpenCount int `json:"open_count"`
 	// TokensSuspended is [Host.AreTokensSuspended].
 	TokensSuspended bool `json:"tokens_suspended,omitempty"`
@@ -30,7 +31,7 @@ func (h *Host) Gap() HostGap {
 	return HostGap{gap, h.database.Catalog.GetTotals().OpenGapCount, h.AreTokensSuspended()}
 }
 
-// AcknowledgeGap is [Wallet.AcknowledgeGap] for the gap id of the host: in each wallet
+// AcknowledgeGap is [Wallet.AcknowledgeGap] for the gap id of the host: in each open account
 // that has that gap, and in those that are created later. The error to expect is [ErrOtherGap].
 func (h *Host) AcknowledgeGap(id RestoreID) error {
 	return h.changeGap(func(gap *walletstore.Gap) error {
@@ -38,7 +39,7 @@ func (h *Host) AcknowledgeGap(id RestoreID) error {
 			return fmt.Errorf("%w: it is %s, expected %s", ErrOtherGap, id, gap.RestoreID)
 		}
 		gap.IsOpen = false
-		numbers := h.selectAccounts(func(a *walletstore.Account) bool { return a.RestoreID == id && a.IsGapOpen })
+		numbers := h.selectOpenAccounts(func(a *walletstore.Account) bool { return a.RestoreID == id && a.IsGapOpen })
 		return h.visitWallets(numbers, func(w *Wallet) error {
 			_ = w.client.AcknowledgeGap(id) // A wallet with another gap keeps it.
 			return nil
@@ -66,9 +67,10 @@ func (h *Host) ConfirmMove() error {
 	})
 }
 
-// findGap returns the ID and the gap of a wallet in service for whose gap isMatch is true, or the zero values.
+// findGap returns the ID and the gap of an open account for whose gap isMatch is true, or the zero values.
+// A closed one says nothing about the host: its user may have spent its coins from an earlier release's export.
 func (h *Host) findGap(isMatch func(client.Gap) bool) (id string, gap client.Gap, err error) {
-	for _, number := range h.selectAccounts(func(a *walletstore.Account) bool { return isMatch(a.GetGap()) }) {
+	for _, number := range h.selectOpenAccounts(func(a *walletstore.Account) bool { return isMatch(a.GetGap()) }) {
 		w, err := h.loadWalletInService(number)
 		if err != nil {
 			return "", gap, err
@@ -132,8 +134,12 @@ func (h *Host) scheduleGapSpread() {
 		h.gapSpreadMutex.Lock()
 		defer h.gapSpreadMutex.Unlock()
 		h.isGapSpreadDue.Store(false)
-		if err := h.spreadGap(); err != nil && !errors.Is(err, ErrClosed) {
-			slog.Error("the gap of the host is not stored; the next start stores it", "error", err)
+		for err := h.spreadGap(); err != nil && !errors.Is(err, ErrClosed); err = h.spreadGap() {
+			slog.Error("the gap of the host is not stored; a retry or the next start stores it", "error", err)
+			if h.Err() != nil {
+				break
+			}
+			time.Sleep(restoreRetryInterval)
 		}
 		h.signalRestore()
 	}()
@@ -147,7 +153,7 @@ func (h *Host) completeGaps() error {
 			next = gap.BuildNext(walletstore.GenerateRestoreID(), ledger.CauseRestore)
 		}
 		var isBegun atomic.Bool
-		numbers := h.selectAccounts(func(a *walletstore.Account) bool { return a.IsGapMissing })
+		numbers := h.selectOpenAccounts(func(a *walletstore.Account) bool { return a.IsGapMissing })
 		err := h.visitWallets(numbers, func(w *Wallet) error {
 			if w.client.IsGapMissing() {
 				w.client.BeginGap(next.RestoreID, ledger.CauseRestore)

@@ -13,7 +13,7 @@ import (
 // groupClientID is the wire.Envelope.Client of a host's repairs. No account has that number.
 const groupClientID = payoutBit - 1
 
-// openGroup gives a host the client that polls, repairs and audits for all its open accounts.
+// openGroup gives a host the client that polls, repairs and audits for all its accounts.
 func (h *Host) openGroup() error {
 	state, err := h.database.ReadRepairState()
 	if err != nil {
@@ -44,31 +44,35 @@ func (h *Host) recordSweptCoin(account uint32, target coin.ServerIndex, version 
 	}
 }
 
-// hostAccounts implements group.Accounts. A result of Host.ClosedAccount repairs its coins by itself.
+// hostAccounts implements group.Accounts.
 type hostAccounts Host
 
-func isOpenAccount(a *walletstore.Account) bool { return !a.IsClosed }
+func isAnyAccount(*walletstore.Account) bool { return true }
 
 func (h *hostAccounts) SelectCoins(minStamp replica.Stamp) group.Selection {
-	return h.database.SelectCoins(minStamp, isOpenAccount)
+	return h.database.SelectCoins(minStamp, isAnyAccount)
 }
 
 func (h *hostAccounts) SelectAccountCoins(firstAccount uint32) group.Selection {
-	return h.database.SelectAccountCoins(firstAccount, isOpenAccount)
+	return h.database.SelectAccountCoins(firstAccount, isAnyAccount)
 }
 
 func (h *hostAccounts) SelectUnconfirmed() group.Selection {
-	return h.database.SelectUnconfirmedCoins(isOpenAccount)
+	return h.database.SelectUnconfirmedCoins(isAnyAccount)
 }
 
 func (h *hostAccounts) GetSeed(account uint32) coin.Seed { return h.database.Catalog.GetSeed(account) }
 
 func (h *hostAccounts) Visit(account uint32, visit func(group.Account)) error {
 	w, err := (*Host)(h).loadWalletInService(account)
-	if w != nil && err == nil {
-		visit(w.client.AsAccount())
+	if w == nil || err != nil {
+		return err
 	}
-	return err
+	visit(w.client.AsAccount())
+	if w.isClosedAccount() { // A concurrent closure has ended that client.
+		return h.Visit(account, visit)
+	}
+	return nil
 }
 
 func (h *hostAccounts) AwaitUnlocks() { (*Host)(h).awaitUnlocks() }

@@ -92,11 +92,6 @@ func (h *Host) resumeRestores(ctx context.Context, minSharedCount int) error {
 		return err
 	}
 	numbers := h.selectAccounts(func(a *walletstore.Account) bool { return a.IsRestoring })
-	for _, payout := range h.listPayouts() {
-		if payout.client.IsRestoring() && payout.store.DamageErr() == nil {
-			numbers = append(numbers, payout.store.GetNumber()|payoutBit)
-		}
-	}
 	if len(numbers) >= minSharedCount && h.database.HasLabels {
 		return h.restoreBySharedScan(ctx, numbers)
 	}

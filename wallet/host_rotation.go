@@ -45,7 +45,7 @@ func (h *Host) RotateRestoredCoins(ctx context.Context) (total HostRotation, err
 	rotations, failed := errgroup.WithContext(ctx)
 	window := semaphore.NewWeighted(maxRotatingCoins)
 	var windowErr error
-	for _, number := range h.selectAccounts(func(a *walletstore.Account) bool { return a.Restored+a.Rotating > 0 }) {
+	for _, number := range h.selectOpenAccounts(func(a *walletstore.Account) bool { return a.Restored+a.Rotating > 0 }) {
 		account := h.database.Catalog.GetAccount(number)
 		coinCount := int(account.Restored + account.Rotating)
 		weight := int64(min(coinCount+walletOverheadCoins, maxRotatingCoins))
@@ -56,7 +56,7 @@ func (h *Host) RotateRestoredCoins(ctx context.Context) (total HostRotation, err
 		rotations.Go(func() error {
 			defer window.Release(weight)
 			w, err := h.loadWalletInService(number)
-			if w == nil {
+			if w == nil || w.isPayout {
 				return err
 			}
 			result, err := w.Rotate(ctx, RotateRequest{Restored: true})

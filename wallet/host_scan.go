@@ -61,7 +61,7 @@ func (h *Host) restoreBySharedScan(ctx context.Context, numbers []uint32) error 
 
 func (h *Host) buildSearches(numbers []uint32) []*searchingWallet {
 	return buildInParallel(len(numbers), func(index int) *searchingWallet {
-		seed := h.database.Catalog.GetSeed(numbers[index] &^ payoutBit)
+		seed := h.database.Catalog.GetSeed(numbers[index])
 		return &searchingWallet{number: numbers[index], key: seed.DeriveFindKey()}
 	})
 }

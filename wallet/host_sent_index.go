@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 
 	"example.com/lodestone/internal/client"
@@ -60,7 +61,7 @@ func (x *sentIndex) addWallet(w *Wallet) {
 	}
 }
 
-// accountDriver implements client.Driver for an open account.
+// accountDriver implements client.Driver for an account.
 type accountDriver struct {
 	clientDriver
 	wallet *Wallet
@@ -70,6 +71,9 @@ type accountDriver struct {
 func (a accountDriver) Append(entries []client.Entry, done func(error)) {
 	w := a.wallet
 	claims := w.host.sentCoins.applyEntries(w.store.GetNumber(), entries)
+	if slices.ContainsFunc(entries, func(entry client.Entry) bool { return entry.Kind == client.EntrySent }) {
+		w.sendCount++
+	}
 	w.operations.Append(entries, done)
 	for payer, versions := range claims {
 		go w.host.recordClaims(payer, versions) // The caller holds the payee's lock.

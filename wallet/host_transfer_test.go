@@ -244,7 +244,7 @@ func TestClosedPayerStillGetsItsChange(t *testing.T) {
 	createAccount(t, host, "alice", 500)
 	createAccount(t, host, "bob", 100)
 	must(host.StoreTransfer(t.Context(), buildTransfer("alice", "bob", 400)))
-	requireError(t, host.CloseAccount("alice", wallet.CloseAccountOptions{AllowCoins: true}), nil)
+	requireError(t, host.CloseAccount("alice", wallet.CloseAccountOptions{AllowCoins: true, AllowPending: true}), nil)
 	requireTransferError(t, host, buildTransfer("alice", "bob", 400), nil)
 	requireEqual(t, "balances", formatBalances(host, "alice", "bob"), "100 500")
 }

@@ -3,7 +3,6 @@ package wallet
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/ledger"
@@ -15,11 +14,9 @@ import (
 //
 // The Wallet refuses Receive and Mint with [ErrAccountClosed], and has no events. Its first Send checks all coins,
 // since the user may have spent some from an earlier release's export, and so may return [ErrNoQuorum].
-// It gets the background work of [Host.Run] until the host is closed. A Wallet from before the closure stays refused.
+// It gets the background work of [Host.Run], whether or not a caller has asked for it. A Wallet from before the closure stays refused.
 // The errors to expect are [ErrNotExist], [ErrCorrupt], and [ErrInvalidRequest] for an open account.
 func (h *Host) ClosedAccount(id string) (*Wallet, error) {
-	h.replacementMutex.Lock()
-	defer h.replacementMutex.Unlock()
 	closed, err := h.findAccount(id)
 	if err != nil {
 		return nil, err
@@ -27,51 +24,41 @@ func (h *Host) ClosedAccount(id string) (*Wallet, error) {
 	if !closed.store.IsAccountClosed() {
 		return nil, fmt.Errorf("%w: the account of wallet %q is open, expected a closed one", ErrInvalidRequest, id)
 	}
-	payout := h.wallets.Find(closed.store.GetNumber() | payoutBit)
-	isNew := payout == nil
-	if isNew {
-		payout, err = h.addPayoutWallet(closed)
-	}
+	payout, err := h.loadPayoutWallet(closed)
 	if err != nil {
 		return nil, err
 	}
 	h.copyGap(payout)
-	if isNew {
-		go payout.deliverPayoutSends()
-	}
+	h.recent.retainWallet(payout)
 	return payout, nil
 }
 
-// addPayoutWallet gives the store of closed, whose client has ended, a second client.
-func (h *Host) addPayoutWallet(closed *Wallet) (*Wallet, error) {
-	// A closure ends the client under the lock with which it marks the store.
-	closed.client.RunLocked(func(client.Locked) {})
-	if err := closed.store.Sync(); err != nil {
-		return nil, err
-	}
-	entries, err := closed.store.ReadEntries()
-	if err != nil {
-		return nil, err
-	}
-	h.lifecycleMutex.RLock()
-	defer h.lifecycleMutex.RUnlock()
-	if h.isClosed {
-		return nil, ErrClosed
-	}
-	payout, key := &Wallet{host: h, store: closed.store, isPayout: true}, closed.store.GetNumber()|payoutBit
-	payout.events.close()
-	payout.connectClient(key, entries)
-	h.payouts = append(h.payouts, payout)
-	h.wallets.Add(key, payout)
-	if h.isRunning {
-		payout.startBackgroundWork()
-	}
-	return payout, nil
+// loadPayoutWallet is loadWallet for the second client of the store of closed, whose own client has ended.
+// That store keeps closed in memory for as long as the result is.
+func (h *Host) loadPayoutWallet(closed *Wallet) (*Wallet, error) {
+	key := closed.store.GetNumber() | payoutBit
+	return h.findOrLoadWallet(key, func() (*Wallet, error) {
+		if err := closed.syncChanges(); err != nil {
+			return nil, err
+		}
+		entries, err := closed.store.ReadEntries()
+		if err != nil {
+			return nil, err
+		}
+		payout := &Wallet{host: h, store: closed.store, isPayout: true}
+		payout.events.close()
+		payout.connectClient(key, entries)
+		h.copyGap(payout)
+		return payout, nil
+	})
 }
 
-// copyGap gives payout the latest gap of the host, in which its closed account has taken no part.
+// copyGap gives payout the latest gap of the host, or its confirmation as a move. The account has missed
+// that if it was closed at the same time, or under a release up to v0.5.0.
 func (h *Host) copyGap(payout *Wallet) {
 	switch gap := h.database.GetGap(); {
+	case gap.Cause == ledger.CauseMove && gap.RestoreID == payout.client.GetGap().RestoreID:
+		payout.client.ConfirmMove()
 	case gap.RestoreID != 0 && (gap.Cause != ledger.CauseMove || gap.IsOpen):
 		payout.client.BeginGap(gap.RestoreID, ledger.CauseRestore)
 	case payout.client.IsGapMissing():
@@ -86,17 +73,10 @@ func (h *Host) copyGap(payout *Wallet) {
 // so that copyGap does not take it for one that the closed account has missed.
 func (w *Wallet) storeHostGap(locked client.Locked) {
 	gap := w.host.database.GetGap()
-	if !w.store.IsAccountClosed() && gap.RestoreID != 0 && !gap.IsOpen && locked.GetRestoreID() == 0 {
+	if gap.RestoreID != 0 && !gap.IsOpen && locked.GetRestoreID() == 0 {
 		closedGap := client.Gap{RestoreID: gap.RestoreID, Cause: gap.Cause}
 		w.operations.Append([]client.Entry{closedGap.BuildStateEntry()}, nil)
 	}
-}
-
-// listPayouts returns the results of ClosedAccount.
-func (h *Host) listPayouts() []*Wallet {
-	h.replacementMutex.Lock()
-	defer h.replacementMutex.Unlock()
-	return slices.Clone(h.payouts)
 }
 
 // isClosedAccount reports whether w refuses every change because of [Host.CloseAccount].

@@ -82,6 +82,8 @@ type Wallet struct {
 	retainedUntil atomic.Uint64
 	// closingCount counts the running calls of Host.CloseAccount that wait for the transfers.
 	closingCount atomic.Int32
+	// sendCount counts the sends that an account has stored since its load. The client's lock guards it.
+	sendCount uint32
 	// hasCheckedPayout means that checkPayoutCoins has succeeded. isPayout marks a result of Host.ClosedAccount.
 	hasCheckedPayout atomic.Bool
 	isPayout         bool
@@ -116,11 +118,11 @@ func (w *Wallet) connectClient(clientID uint32, entries iter.Seq[client.Entry]) 
 	config.Driver = clientDriver{h.connection, h.connection, &w.operations}
 	config.Observer = walletObserver{&h.answers, &w.repairs}
 	config.ForEach = runInParallel
-	if h.database.IsHost && !w.isPayout {
+	if h.database.IsHost {
 		network := walletnet.AccountNetwork{Connection: h.connection}
 		config.Driver = accountDriver{clientDriver{network, h.connection, &w.operations}, w}
 		config.Observer = hostedObserver{walletObserver{&h.answers, &w.repairs}}
-		w.client = client.NewAccount(config, h.group.Load(), clientID, entries)
+		w.client = client.NewAccount(config, h.group.Load(), w.store.GetNumber(), entries)
 		h.sentCoins.addWallet(w)
 	} else {
 		w.client = client.New(config, entries)

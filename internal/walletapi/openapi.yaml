@@ -403,7 +403,7 @@ paths:
     servers: [{url: "http://127.0.0.1:7480"}]
     get:
       operationId: getHostBalance
-      summary: Add up the balances of the open accounts
+      summary: Add up the balances of the open and the closed accounts
       responses:
         "200":
           description: The sums omit the damaged wallets. A coin paid within the host also counts as sent until its payer sees the claim.

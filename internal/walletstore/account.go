@@ -160,7 +160,7 @@ func (d *decoder) readAccount(a *Account) (hasSummary bool) {
 	return true
 }
 
-// Totals are the sums over the accounts of a host that are not closed.
+// Totals are the sums over the accounts of a host. Only AccountCount and OpenGapCount omit the closed ones.
 type Totals struct {
 	// Balance, Amounts, RestoringCount and OpenGapCount omit the damaged accounts.
 	client.Balance
@@ -170,10 +170,10 @@ type Totals struct {
 
 // addAccount adds a to t if sign is 1, and subtracts it if sign is -1.
 func (t *Totals) addAccount(a *Account, sign int) {
-	if a.isReplaced || a.IsClosed {
+	if a.isReplaced {
 		return
 	}
-	t.AccountCount += sign
+	t.AccountCount += sign * int(encodeFlag(!a.IsClosed, 1))
 	if a.IsDamaged {
 		t.DamagedCount += sign
 		return
@@ -186,5 +186,5 @@ func (t *Totals) addAccount(a *Account, sign int) {
 	t.Suspect += sign * int(a.Suspect)
 	t.Restored += sign * int(a.Restored)
 	t.RestoringCount += sign * int(encodeFlag(a.IsRestoring, 1))
-	t.OpenGapCount += sign * int(encodeFlag(a.IsGapOpen, 1))
+	t.OpenGapCount += sign * int(encodeFlag(a.IsGapOpen && !a.IsClosed, 1))
 }

@@ -20,7 +20,7 @@ type Accounts interface {
 	SelectUnconfirmed() Selection
 	// GetSeed returns the seed of account without loading it, or the zero seed if it cannot be read.
 	GetSeed(account uint32) coin.Seed
-	// Visit loads account and calls visit with it, unless it is closed or damaged.
+	// Visit loads account and calls visit with it, unless it is damaged. After a concurrent closure it calls visit twice.
 	Visit(account uint32, visit func(Account)) error
 	// AwaitUnlocks acquires and releases the lock of each loaded account.
 	AwaitUnlocks()
