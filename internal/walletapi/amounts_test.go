@@ -1,8 +1,14 @@
 package walletapi_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"net/http"
 	"testing"
+
+	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/armor"
+	"example.com/lodestone/internal/protocol/coin"
 )
 
 func TestMalformedAmountsAreRefusedAndChangeNothing(t *testing.T) {
@@ -24,4 +30,21 @@ func TestMalformedAmountsAreRefusedAndChangeNothing(t *testing.T) {
 			http.StatusBadRequest, "invalid_request")
 	}
 	h.requireResponse(token, "GET /wallets/alice/v1/lookup?idempotency_key=order", http.StatusNotFound, "not_found")
+}
+
+func TestReceiveWithAnAmountAdmitsEveryPaymentThatFitsTheMemoryLimit(t *testing.T) {
+	const coinCount = 200 // The limit admits about 240.
+	h := createTestHost(t)
+	h.options.UpdateMemoryLimit, h.idempotencyKey = func() int64 { return 17 << 20 }, "order"
+	h.start()
+	servers, err := fleet.Load(h.directory + "/fleet.toml")
+	requireNoError(t, err)
+	body := servers.ID[:]
+	for id := range uint32(coinCount) {
+		body = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(body, 1000+id), 1)
+		body = append(body, make([]byte, fleet.ServerCount*len(coin.SpendToken{}))...)
+	}
+	request := `POST /wallets/alice/v1/receive?amount=200&timeout_ms=1 {"payment":"` +
+		string(bytes.TrimSpace(armor.Encode("payment", body))) + `"}`
+	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable, `"pending":200`)
 }

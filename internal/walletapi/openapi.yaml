@@ -3,7 +3,8 @@ info:
   title: Lodestone wallet API
   version: "1"
   description: |
-    The API of `lodestone wallet serve`. Every coin is worth 1. Responses may gain
+    The API of `lodestone wallet serve`. Amounts and balances are values in the smallest part of the fleet's unit,
+    such as cents. In a fleet without a unit, every coin is worth 1. Responses may gain
     fields; a request with an unknown or repeated field or query parameter is refused.
     A request body has at most 2 MiB, or 64 MiB for /v1/receive and /v1/preview.
 servers:
@@ -22,12 +23,12 @@ paths:
   /v1/balance:
     get:
       operationId: getBalance
-      summary: Count the coins as the wallet last knew them
+      summary: Add up the coins as the wallet last knew them
       responses:
         "200":
-          description: The number of coins in each state.
+          description: The value of the coins in each state.
           content: {application/json: {schema: {$ref: "#/components/schemas/Balance"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/gap:
     get:
@@ -37,7 +38,7 @@ paths:
         "200":
           description: The latest gap.
           content: {application/json: {schema: {$ref: "#/components/schemas/Gap"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/gap/acknowledge:
     post:
@@ -48,7 +49,7 @@ paths:
         "200":
           description: The closed gap. A repeat succeeds.
           content: {application/json: {schema: {$ref: "#/components/schemas/Gap"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/coins:
     get:
@@ -62,7 +63,7 @@ paths:
         "200":
           description: One page of coins.
           content: {application/json: {schema: {$ref: "#/components/schemas/CoinPage"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/history:
     get:
@@ -79,19 +80,19 @@ paths:
         "200":
           description: One page of operations.
           content: {application/json: {schema: {$ref: "#/components/schemas/HistoryPage"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/history/{id}:
     get:
       operationId: getOperation
       summary: Get one operation, with what has become of its coins
       parameters:
-        - $ref: "#/components/parameters/OperationID"
+        - $ref: "#/components/parameters/OperationIDInPath"
       responses:
         "200":
           description: The operation.
           content: {application/json: {schema: {$ref: "#/components/schemas/Operation"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/lookup:
     get:
@@ -103,18 +104,18 @@ paths:
         "200":
           description: The operation.
           content: {application/json: {schema: {$ref: "#/components/schemas/Operation"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/payments/{id}:
     get:
       operationId: getPayment
       summary: Get an earlier payment again, even if it was claimed or cancelled
       parameters:
-        - $ref: "#/components/parameters/OperationID"
+        - $ref: "#/components/parameters/OperationIDInPath"
         - {name: qr, in: query, description: "Adds `qr_png`. A payment of more than 5 coins is then `too_large`.", schema: {type: boolean}}
       responses:
-        "200": {$ref: "#/components/responses/Payment"}
-        default: {$ref: "#/components/responses/Error"}
+        "200": {$ref: "#/components/responses/PaymentReply"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/send:
     post:
@@ -122,13 +123,13 @@ paths:
       summary: Mark coins as sent and return their payment
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
-        - $ref: "#/components/parameters/RestoreID"
+        - $ref: "#/components/parameters/RestoreIDHeader"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SendRequest"}}}
       responses:
-        "200": {$ref: "#/components/responses/Payment"}
-        default: {$ref: "#/components/responses/Error"}
+        "200": {$ref: "#/components/responses/PaymentReply"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/transfer:
     description: Only for an open account of a host.
@@ -138,7 +139,7 @@ paths:
       summary: Move an amount to another account of the host, whole or not at all
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
-        - $ref: "#/components/parameters/RestoreID"
+        - $ref: "#/components/parameters/RestoreIDHeader"
         - $ref: "#/components/parameters/Timeout"
       requestBody:
         required: true
@@ -154,7 +155,7 @@ paths:
         "200":
           description: The payee has saved the amount, and the payer any change.
           content: {application/json: {schema: {$ref: "#/components/schemas/AccountTransfer"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/preview:
     post:
@@ -163,12 +164,12 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RequiredCount"
         - $ref: "#/components/parameters/Timeout"
-      requestBody: {$ref: "#/components/requestBodies/Payment"}
+      requestBody: {$ref: "#/components/requestBodies/PaymentBody"}
       responses:
         "200":
           description: The state of the payment's coins, claimable or not.
           content: {application/json: {schema: {$ref: "#/components/schemas/PaymentPreview"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/receive:
     post:
@@ -176,7 +177,7 @@ paths:
       summary: Take ownership of a payment's coins
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
-        - $ref: "#/components/parameters/RestoreID"
+        - $ref: "#/components/parameters/RestoreIDHeader"
         - $ref: "#/components/parameters/RequiredCount"
         - name: amount
           in: query
@@ -187,10 +188,10 @@ paths:
           description: Unless every coin is saved, the error's `result` has the saved ones as `refund`.
           schema: {type: boolean}
         - $ref: "#/components/parameters/Timeout"
-      requestBody: {$ref: "#/components/requestBodies/Payment"}
+      requestBody: {$ref: "#/components/requestBodies/PaymentBody"}
       responses:
         "200": {$ref: "#/components/responses/Transfer"}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/cancel:
     post:
@@ -204,7 +205,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/CancelRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Transfer"}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/rotate:
     post:
@@ -224,7 +225,7 @@ paths:
                 restored: {type: boolean, description: "The user's consent to void the payments that the wallet has forgotten in a gap."}
       responses:
         "200": {$ref: "#/components/responses/Transfer"}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/check:
     post:
@@ -237,7 +238,7 @@ paths:
         "200":
           description: The state of each coin, healthy or not.
           content: {application/json: {schema: {$ref: "#/components/schemas/CheckReport"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/repair:
     post:
@@ -251,7 +252,7 @@ paths:
         "200":
           description: The state of the coins after the repair, healthy or not.
           content: {application/json: {schema: {$ref: "#/components/schemas/RepairReport"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/events:
     get:
@@ -263,7 +264,7 @@ paths:
             Server-sent events. Each is named by its kind, and its data is an Event. The first
             is a change. A client that falls 64 events behind loses the oldest.
           content: {text/event-stream: {schema: {$ref: "#/components/schemas/Event"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /openapi.yaml:
     get:
@@ -273,7 +274,7 @@ paths:
         "200":
           description: The OpenAPI document.
           content: {application/yaml: {schema: {type: string}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/backup:
     description: Requires the token in backup.token. A daemon with a passphrase also accepts the one in api.token.
@@ -281,10 +282,10 @@ paths:
     post:
       operationId: writeBackup
       summary: Get a backup, from which `lodestone wallet restore` recreates the wallet, or the whole host
-      requestBody: {$ref: "#/components/requestBodies/Backup"}
+      requestBody: {$ref: "#/components/requestBodies/BackupBody"}
       responses:
         "200": {$ref: "#/components/responses/Backup"}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/event-log:
     description: On a host it has the events of all wallets, and needs the administrator's token or that of --read-token-file.
@@ -303,7 +304,7 @@ paths:
         "200":
           description: One page of events, which is empty if none came in time.
           content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/wallets:
     description: Only on a host, for the administrator.
@@ -318,7 +319,7 @@ paths:
         "200":
           description: One page of wallets.
           content: {application/json: {schema: {$ref: "#/components/schemas/WalletPage"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
     post:
       operationId: createWallet
       summary: Create an empty wallet and its token
@@ -333,8 +334,8 @@ paths:
                 id: {$ref: "#/components/schemas/WalletID"}
                 recover: {type: boolean, description: "Wait for a search of the servers for the coins of this ID. The wallet may exist; if it has a token, that stays valid and none is returned."}
       responses:
-        "200": {$ref: "#/components/responses/WalletToken"}
-        default: {$ref: "#/components/responses/Error"}
+        "200": {$ref: "#/components/responses/WalletTokenReply"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/wallets/{wallet}/token:
     description: Only on a host, for the administrator.
@@ -348,8 +349,8 @@ paths:
         description: Without `scopes` the token has all rights.
         content: {application/json: {schema: {type: object, properties: {scopes: {$ref: "#/components/schemas/Scopes"}}}}}
       responses:
-        "200": {$ref: "#/components/responses/WalletToken"}
-        default: {$ref: "#/components/responses/Error"}
+        "200": {$ref: "#/components/responses/WalletTokenReply"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/wallets/{wallet}/close:
     description: Only on a host, for the administrator.
@@ -371,7 +372,7 @@ paths:
         "200":
           description: The account is closed.
           content: {application/json: {schema: {type: object, required: [id], properties: {id: {$ref: "#/components/schemas/WalletID"}}}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/wallets/{wallet}/mint:
     description: Only on a host with --mint-key, for the administrator.
@@ -382,7 +383,7 @@ paths:
       parameters:
         - {name: wallet, in: path, required: true, schema: {$ref: "#/components/schemas/WalletID"}}
         - $ref: "#/components/parameters/IdempotencyKey"
-        - $ref: "#/components/parameters/RestoreID"
+        - $ref: "#/components/parameters/RestoreIDHeader"
         - $ref: "#/components/parameters/Timeout"
       requestBody:
         required: true
@@ -396,7 +397,7 @@ paths:
                 denomination: {type: integer, minimum: 1, description: The value of each coin. Without it the coins are a mix.}
       responses:
         "200": {$ref: "#/components/responses/Transfer"}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/host/balance:
     description: Only on a host, for the administrator.
@@ -406,24 +407,9 @@ paths:
       summary: Add up the balances of the open and the closed accounts
       responses:
         "200":
-          description: The sums omit the damaged wallets. A coin paid within the host also counts as sent until its payer sees the claim.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [owned, sent, incoming, rotating, suspect, wallet_count, restoring_count, damaged_count]
-                properties:
-                  owned: {$ref: "#/components/schemas/Count"}
-                  sent: {$ref: "#/components/schemas/Count"}
-                  incoming: {$ref: "#/components/schemas/Count"}
-                  rotating: {$ref: "#/components/schemas/Count"}
-                  suspect: {$ref: "#/components/schemas/Count"}
-                  restored: {$ref: "#/components/schemas/Count"}
-                  wallet_count: {$ref: "#/components/schemas/Count"}
-                  restoring_count: {$ref: "#/components/schemas/Count"}
-                  damaged_count: {$ref: "#/components/schemas/Count"}
-                  restore_unfinished: {type: boolean}
-        default: {$ref: "#/components/responses/Error"}
+          description: The sums omit the damaged wallets. A coin paid within the host also counts as sent until its payer sees the claim, as for `send.claimed`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HostBalance"}}}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/host/gap:
     description: Only on a host, for the administrator.
@@ -435,7 +421,7 @@ paths:
         "200":
           description: The gap, whose restore ID the wallets share.
           content: {application/json: {schema: {$ref: "#/components/schemas/HostGap"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/host/gap/acknowledge:
     description: Only on a host, for the administrator.
@@ -448,7 +434,7 @@ paths:
         "200":
           description: The closed gap. A repeat succeeds.
           content: {application/json: {schema: {$ref: "#/components/schemas/HostGap"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/host/gap/resume-tokens:
     description: Only on a host, for the administrator.
@@ -473,7 +459,7 @@ paths:
         "200":
           description: The gap, which stays open. A repeat succeeds.
           content: {application/json: {schema: {$ref: "#/components/schemas/HostGap"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /v1/host/rotate:
     description: Only on a host, for the administrator.
@@ -493,7 +479,7 @@ paths:
         "200":
           description: No restored coin is left.
           content: {application/json: {schema: {$ref: "#/components/schemas/HostRotation"}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /healthz:
     servers: [{url: "http://127.0.0.1:7480"}]
@@ -506,7 +492,7 @@ paths:
         "200":
           description: The daemon serves.
           content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /readyz:
     servers: [{url: "http://127.0.0.1:7480"}]
@@ -519,7 +505,7 @@ paths:
         "200":
           description: The daemon serves its wallets.
           content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
   /metrics:
     servers: [{url: "http://127.0.0.1:7480"}]
@@ -531,7 +517,7 @@ paths:
         "200":
           description: The Prometheus text format.
           content: {text/plain: {schema: {type: string}}}
-        default: {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/ErrorReply"}
 
 components:
   securitySchemes:
@@ -545,7 +531,7 @@ components:
       required: true
       description: New for each change and the same for each retry, also after a restart of the daemon.
       schema: {type: string, pattern: "^[ -~]{1,255}$"}
-    RestoreID:
+    RestoreIDHeader:
       name: Restore-Id
       in: header
       description: The wallet's restore ID at the time when the caller created the idempotency key. While a gap is open, a key that the wallet lacks answers `outcome_unknown` unless this is the current one.
@@ -562,7 +548,7 @@ components:
       schema: {$ref: "#/components/schemas/PositiveAmount"}
     Limit:
       {name: limit, in: query, description: The page size., schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
-    OperationID:
+    OperationIDInPath:
       {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OperationID"}}
 
   requestBodies:
@@ -571,16 +557,16 @@ components:
       content:
         application/json:
           schema: {type: object, required: [restore_id], properties: {restore_id: {$ref: "#/components/schemas/RestoreID"}}}
-    Backup:
+    BackupBody:
       content:
         application/json:
           schema:
             type: object
             properties:
-              passphrase: {type: string, description: "Encrypts the backup. It must be valid Unicode text without U+FFFD. A daemon that has a passphrase uses that and refuses this field, except on the route of one hosted wallet, where the field exports the wallet and closes its account."}
+              passphrase: {type: string, description: "Encrypts the backup. It must be valid Unicode text without U+FFFD. A daemon that has a passphrase uses that and refuses this field."}
               seed_only: {type: boolean, description: "Leaves out the fleet file, the coins and the history."}
               skip_damaged: {type: boolean, description: "Leaves out the rows that damage has hit. Without it, damage fails the backup."}
-    Payment:
+    PaymentBody:
       required: true
       content:
         application/json: {schema: {$ref: "#/components/schemas/ReceiveRequest"}}
@@ -595,7 +581,7 @@ components:
               coins: {$ref: "#/components/schemas/CoinList"}
 
   responses:
-    WalletToken:
+    WalletTokenReply:
       description: The wallet's token. The daemon stores only its digest, so it cannot show it again.
       content: {application/json: {schema: {$ref: "#/components/schemas/WalletToken"}}}
     Backup:
@@ -603,13 +589,13 @@ components:
       headers:
         Lodestone-Encrypted: {schema: {type: boolean}}
       content: {text/plain: {schema: {type: string, pattern: "^lodestone-"}}}
-    Payment:
+    PaymentReply:
       description: The payment. Whoever has its text can take the coins.
       content: {application/json: {schema: {$ref: "#/components/schemas/Payment"}}}
     Transfer:
       description: Every coin is saved. Any other outcome is an Error with a `result`.
       content: {application/json: {schema: {$ref: "#/components/schemas/TransferResult"}}}
-    Error:
+    ErrorReply:
       description: After a 5xx status, repeat the request with the same Idempotency-Key.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
@@ -727,6 +713,24 @@ components:
         unit: {$ref: "#/components/schemas/Unit"}
         is_capped: {type: boolean, description: A value is above what this 32-bit daemon can represent.}
         restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
+    HostBalance:
+      type: object
+      description: The sum of each field of `Balance`, and the numbers of open, restoring and damaged accounts.
+      required: [owned, sent, incoming, rotating, suspect, wallet_count, restoring_count, damaged_count]
+      properties:
+        owned: {$ref: "#/components/schemas/Count"}
+        sent: {$ref: "#/components/schemas/Count"}
+        incoming: {$ref: "#/components/schemas/Count"}
+        rotating: {$ref: "#/components/schemas/Count"}
+        suspect: {$ref: "#/components/schemas/Count"}
+        restored: {$ref: "#/components/schemas/Count"}
+        reserved: {$ref: "#/components/schemas/Count"}
+        unit: {$ref: "#/components/schemas/Unit"}
+        is_capped: {type: boolean}
+        restore_unfinished: {$ref: "#/components/schemas/RestoreUnfinished"}
+        wallet_count: {$ref: "#/components/schemas/Count"}
+        restoring_count: {$ref: "#/components/schemas/Count"}
+        damaged_count: {$ref: "#/components/schemas/Count"}
     Coin:
       type: object
       required: [id, generation, state]

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 
 	"example.com/lodestone/internal/walletapi"
+	"example.com/lodestone/wallet"
 )
 
 // loadDescription returns the validated openapi.yaml, with undescribed fields forbidden.
@@ -55,6 +57,28 @@ func TestDescriptionListsEveryRouteAndParameter(t *testing.T) {
 		}
 	}
 	requireSameElements(t, described, walletapi.ListOperations())
+}
+
+func TestDescriptionListsEveryFieldOfTheBalances(t *testing.T) {
+	description := loadDescription(t)
+	for path, response := range map[string]any{"/v1/balance": wallet.Balance{}, "/v1/host/balance": wallet.HostBalance{}} {
+		var names []string
+		for _, field := range reflect.VisibleFields(reflect.TypeOf(response)) {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
+				names = append(names, name)
+			}
+		}
+		schema := description.Paths.Find(path).Get.Responses.Value("200").Value.Content.Get("application/json").Schema
+		requireSameElements(t, slices.Collect(maps.Keys(schema.Value.Properties)), names)
+	}
+}
+
+// Generators such as oapi-codegen give the components of all kinds one namespace.
+func TestComponentNamesAreDistinct(t *testing.T) {
+	components := loadDescription(t).Components
+	names := slices.Concat(slices.Collect(maps.Keys(components.Schemas)), slices.Collect(maps.Keys(components.Parameters)),
+		slices.Collect(maps.Keys(components.RequestBodies)), slices.Collect(maps.Keys(components.Responses)))
+	requireSameElements(t, names, slices.Compact(slices.Sorted(slices.Values(names))))
 }
 
 func TestDescriptionListsEveryErrorCode(t *testing.T) {

@@ -205,11 +205,12 @@ func (c *call) reserveRepayment(request wallet.ReceiveRequest) error {
 	if change := request.Payment.Amount() - request.Amount; request.Amount > 0 && change > 0 {
 		changeCount = min(c.wallet.CountPaymentCoins(wallet.SendRequest{Amount: change}), wallet.MaxChangeCoins)
 	}
-	size := int64(coinCount+max(coinCount, changeCount)) * paymentSizePerCoin
-	if err := c.checkTextSize(size); err != nil {
+	// Only each text must fit the share. If their sum does not, the request takes the whole share.
+	repaymentSize := int64(max(coinCount, changeCount)) * paymentSizePerCoin
+	if err := c.checkTextSize(repaymentSize); err != nil {
 		return err
 	}
-	return c.reserveMemory(size)
+	return c.reserveMemory(int64(coinCount)*paymentSizePerCoin + repaymentSize)
 }
 
 func (c *call) cancelPayment() (wallet.TransferResult, error) {

@@ -69,7 +69,7 @@ func checkExchanges(t *testing.T, path string) {
 		var item exchange
 		requireNoError(t, json.Unmarshal([]byte(line), &item))
 		if item.Status != http.StatusOK {
-			checkContent(t, item, description.Components.Responses["Error"].Value.Content[item.MediaType], item.Response)
+			checkContent(t, item, description.Components.Responses["ErrorReply"].Value.Content[item.MediaType], item.Response)
 			continue
 		}
 		route, _, err := router.FindRoute(httptest.NewRequest(item.Method, walletPrefixPattern.ReplaceAllString(item.URL, ""), nil))

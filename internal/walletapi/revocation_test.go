@@ -118,7 +118,7 @@ func TestOnlyTheOperatorGetsTheTextOfAStorageError(t *testing.T) {
 	const request = `POST /wallets/alice/v1/transfer?timeout_ms=1 {"to":"bob","amount":1}`
 	h := startTestHost(t)
 	h.idempotencyKey = "order"
-	h.requireResponse(administratorToken, request, http.StatusServiceUnavailable, "pending")
+	h.requireResponse(administratorToken, request, http.StatusServiceUnavailable, "the same request gives its outcome")
 	h.requireResponse(h.tokens["alice"], request, http.StatusServiceUnavailable,
 		`{"error":"the transfer is unfinished, and the host finishes it; the daemon's log has the cause;`)
 	requireNoError(t, h.closeTokens())
