@@ -101,7 +101,8 @@ func TestHostAndBackupOfEarlierReleasesOpenWhole(t *testing.T) {
 	for _, fixture := range releaseFixtures {
 		for _, directory := range fixture.copyDirectory(t, "host") {
 			host := must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))
-			expected := wallet.HostBalance{Balance: wallet.Balance{Owned: 16, Sent: 4, Incoming: 2}, WalletCount: 2}
+			// The sums include the closed account carol.
+			expected := wallet.HostBalance{Balance: wallet.Balance{Owned: 24, Sent: 6, Incoming: 2}, WalletCount: 2}
 			requireEqual(t, "balance after the upgrade", host.Balance(), expected)
 			requireError(t, host.Close(), nil)
 			host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))

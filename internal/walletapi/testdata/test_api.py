@@ -628,7 +628,8 @@ class ApiTest(unittest.TestCase):
         events = daemon.read_events()
         self.assertEqual(next(events)["balance"]["owned"], 6)
         wipe_server(7)
-        self.assertIn(7, next(event for event in events if event["kind"] == "repair")["servers"])
+        # The event of an earlier repair, of servers that were slow in the mint, may still come first.
+        self.assertTrue(any(event["kind"] == "repair" and 7 in event["servers"] for event in events))
         self.wait_until(lambda: daemon.post("/v1/check")[1]["healthy"] == 6)
         self.assertIn("repair", [operation["kind"] for operation in daemon.get("/v1/history")[1]["operations"]])
         self.require_success(daemon.post("/v1/repair"))
