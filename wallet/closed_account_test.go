@@ -41,19 +41,27 @@ func TestRunningHostRepairsWatchesAndCountsAClosedAccount(t *testing.T) {
 	waitUntil(t, "the coins are repaired", func() bool { return hasSecrets(t.Context(), server, 2) })
 }
 
-func TestRunningHostFinishesTheReceiveOfAClosedAccount(t *testing.T) {
+// openHostWithPendingChange returns a reopened host whose account shop has request pending, and owes change of 1 for it.
+func openHostWithPendingChange(t *testing.T, isClosed bool) (host *wallet.Host, request wallet.ReceiveRequest) {
 	directory, payer := createDirectory(), createTestWallet(t, 3)
-	host := createTestHost(t, directory)
+	host = createTestHost(t, directory)
 	shop := must(host.CreateWallet(t.Context(), "shop"))
 	receivePayment(t, shop, sendCoins(t, payer.Wallet, 1).Payment)
-	request := wallet.ReceiveRequest{Payment: sendCoins(t, payer.Wallet, 2).Payment, Amount: 1, IdempotencyKey: "order"}
+	request = wallet.ReceiveRequest{Payment: sendCoins(t, payer.Wallet, 2).Payment, Amount: 1, IdempotencyKey: "order"}
 	runWithoutQuorum(t, func(ctx context.Context) {
 		requireOutcomes(t, must(shop.Receive(ctx, request)), "[pending pending]")
-		requireError(t, host.CloseAccount("shop", wallet.CloseAccountOptions{AllowCoins: true, AllowPending: true}), nil)
+		if isClosed {
+			requireError(t, host.CloseAccount("shop", wallet.CloseAccountOptions{AllowCoins: true, AllowPending: true}), nil)
+		}
 		host = reopenHost(t, host, directory)
 	})
+	return host, request
+}
+
+func TestRunningHostFinishesTheReceiveOfAClosedAccount(t *testing.T) {
+	host, request := openHostWithPendingChange(t, true)
 	startRun(t, host.Run)
-	shop = must(host.WalletForRepeat("shop", "order"))
+	shop := must(host.WalletForRepeat("shop", "order"))
 	waitUntil(t, "the receive is settled", func() bool { return !must(shop.OperationByKey("order")).IsUnsettled })
 	requireEqual(t, "change", must(shop.Receive(t.Context(), request)).Change.Amount, 1)
 }

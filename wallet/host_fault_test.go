@@ -2,7 +2,6 @@ package wallet_test
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -112,16 +111,8 @@ func TestClosedAccountMakesNoTransferUnderAFreeKeyOfItsHistory(t *testing.T) {
 }
 
 func TestSettlementContinuesAfterAFailedRead(t *testing.T) {
-	directory, payer := createDirectory(), createTestWallet(t, 3)
-	host := createTestHost(t, directory)
-	shop := must(host.CreateWallet(t.Context(), "shop"))
-	receivePayment(t, shop, sendCoins(t, payer.Wallet, 1).Payment)
-	request := wallet.ReceiveRequest{Payment: sendCoins(t, payer.Wallet, 2).Payment, Amount: 1, IdempotencyKey: "order"}
-	runWithoutQuorum(t, func(ctx context.Context) {
-		requireOutcomes(t, must(shop.Receive(ctx, request)), "[pending pending]")
-		host = reopenHost(t, host, directory)
-	})
-	shop = must(host.Wallet("shop"))
+	host, _ := openHostWithPendingChange(t, false)
+	shop := must(host.Wallet("shop"))
 	var hasFailed atomic.Bool
 	host.SetReadHook(func() error {
 		if bytes.Contains(debug.Stack(), []byte("settleWhileRunning")) && !hasFailed.Swap(true) {
