@@ -20,7 +20,7 @@ func (w *Wallet) CancelPayment(paymentID int64, idempotencyKey string) (*CancelR
 	}
 	request := wallet.CancelRequest{PaymentID: wallet.OperationID(paymentID), IdempotencyKey: idempotencyKey}
 	result, err := w.getOpened().Cancel(context.Background(), request)
-	if err == nil && result.Pending+result.Invalid+result.Uncertain+result.AlreadyReceived > 0 {
+	if err == nil && max(result.Pending, result.Invalid, result.Uncertain, result.AlreadyReceived) > 0 {
 		err = result.Err()
 	}
 	if err != nil {

@@ -37,11 +37,13 @@ func (w *Wallet) AcknowledgeGap(restoreID string) error {
 // newest copy of the wallet and that no other will be used. The code "not_moved" means that it is an older one.
 func (w *Wallet) ConfirmMove() error { return w.getOpened().ConfirmMove() }
 
-// RotateRestoredCoins makes the restored coins spendable, and returns their value. It voids the unclaimed
-// payments that the wallet has forgotten, so ask the user first. After the code "no_quorum" or "suspended", repeat it.
+// RotateRestoredCoins makes the restored coins spendable, and returns their value, up to [wallet.MaxAmount].
+// It voids the unclaimed payments that the wallet has forgotten, so ask the user first.
+// After the code "no_quorum" or "suspended", repeat it.
 func (w *Wallet) RotateRestoredCoins() (int, error) {
 	result, err := w.getOpened().Rotate(context.Background(), wallet.RotateRequest{Restored: true})
-	if err == nil && result.Saved+result.Taken < result.SumAmount() { // A coin that its payee has claimed is no error.
+	// A coin that its payee has claimed is no error.
+	if err == nil && max(result.Pending, result.Invalid, result.Uncertain, result.AlreadyReceived) > 0 {
 		err = result.Err()
 	}
 	return result.Saved, err

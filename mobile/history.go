@@ -38,6 +38,8 @@ type Operation struct {
 	RepaymentID, ReceiveID int64
 	// IsUnsettled means that a receive may still pay change or a refund. For IsWithheld, see [Receipt.State].
 	IsUnsettled, IsWithheld bool
+	// IsCapped means that the magnitude of a value is above 2^31 − 1 in a 32-bit program, and is given as that.
+	IsCapped bool
 }
 
 // HistoryPage is a result of [Wallet.GetHistory].
@@ -95,7 +97,7 @@ func convertOperation(operation wallet.Operation, err error) (*Operation, error)
 		ID: int64(operation.ID), Kind: string(operation.Kind), TimeMillis: operation.Time.UnixMilli(),
 		IdempotencyKey: operation.IdempotencyKey, Amount: int64(operation.Amount),
 		Pending: int64(operation.Pending), Saved: int64(operation.Saved), Taken: int64(operation.Taken),
-		Uncertain: int64(operation.Uncertain), BalanceChange: int64(operation.BalanceChange),
+		Uncertain: int64(operation.Uncertain), BalanceChange: int64(operation.BalanceChange), IsCapped: operation.IsCapped,
 		Purpose: string(operation.Purpose), RepaymentID: int64(operation.RepaymentID),
 		ReceiveID: int64(operation.ReceiveID), IsUnsettled: operation.IsUnsettled, IsWithheld: operation.IsWithheld,
 	}

@@ -44,7 +44,7 @@ func (w *Wallet) GetBalance() *Balance {
 // idempotencyKey first: after a suspension or a kill, a call with the same key returns the same payment.
 // The code "outcome_unknown" means that the wallet's files have returned to an earlier state, and that the
 // key may have paid since: ask the payee. A key from a later [Wallet.GenerateIdempotencyKey] never gets it.
-func (w *Wallet) SendCoins(count int, idempotencyKey string) (string, error) {
+func (w *Wallet) SendCoins(count int64, idempotencyKey string) (string, error) {
 	return w.SendCoinsWithRestoreID(count, idempotencyKey, "")
 }
 
@@ -53,15 +53,16 @@ func (w *Wallet) GenerateIdempotencyKey() string { return w.getOpened().Generate
 
 // SendCoinsWithRestoreID is [Wallet.SendCoins] for an app that makes its own keys.
 // restoreID is the one that was current when it made idempotencyKey, or empty.
-func (w *Wallet) SendCoinsWithRestoreID(count int, idempotencyKey, restoreID string) (string, error) {
+func (w *Wallet) SendCoinsWithRestoreID(count int64, idempotencyKey, restoreID string) (string, error) {
 	if idempotencyKey == "" {
 		return "", errKeyRequired
 	}
+	amount, amountErr := convertAmount("count", count)
 	id, err := wallet.ParseRestoreID(restoreID)
-	if err != nil {
+	if err = cmp.Or(amountErr, err); err != nil {
 		return "", err
 	}
-	request := wallet.SendRequest{Count: count, IdempotencyKey: idempotencyKey, RestoreID: id}
+	request := wallet.SendRequest{Count: amount, IdempotencyKey: idempotencyKey, RestoreID: id}
 	sent, err := w.getOpened().Send(context.Background(), request)
 	if err != nil {
 		return "", addRestoredCoinsAdvice(err)
@@ -73,15 +74,16 @@ func (w *Wallet) SendCoinsWithRestoreID(count int, idempotencyKey, restoreID str
 // requiredCount is neither 0 nor their value. It pays no change or refund; [Wallet.ReceiveAmount] does.
 // After the code "no_quorum", "transfer_pending", "busy", "timeout" or "suspended",
 // repeat it with the same idempotencyKey. Each repeat returns the value again, so credit once for each key.
-func (w *Wallet) ReceivePayment(payment string, requiredCount int, idempotencyKey string) (int, error) {
+func (w *Wallet) ReceivePayment(payment string, requiredCount int64, idempotencyKey string) (int, error) {
 	if idempotencyKey == "" {
 		return 0, errKeyRequired
 	}
+	amount, amountErr := convertAmount("requiredCount", requiredCount)
 	parsed, err := wallet.ParsePayment([]byte(payment))
-	if err != nil {
+	if err = cmp.Or(amountErr, err); err != nil {
 		return 0, err
 	}
-	request := wallet.ReceiveRequest{Payment: parsed, RequiredCount: requiredCount, IdempotencyKey: idempotencyKey}
+	request := wallet.ReceiveRequest{Payment: parsed, RequiredCount: amount, IdempotencyKey: idempotencyKey}
 	result, err := w.getOpened().Receive(context.Background(), request)
 	return result.Saved, cmp.Or(err, result.Err())
 }

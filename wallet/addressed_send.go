@@ -92,7 +92,7 @@ func (w *Wallet) deliverSend(ctx context.Context, id uint64) (peer *Wallet, rece
 	if err != nil {
 		return nil, received, err
 	}
-	request := ReceiveRequest{Payment: w.derivePayment(send.Coins), Amount: send.Peer.Amount, IdempotencyKey: key}
+	request := ReceiveRequest{Payment: w.derivePayment(send.Coins), Amount: limitAmount(send.Peer.Amount), IdempotencyKey: key}
 	//safeguard:replace transfer-names-restore-id-of-its-send send.Peer.RestoreID => peer.Gap().RestoreID
 	request.RestoreID = send.Peer.RestoreID
 	received, err = peer.runReceive(ctx, request, &operation.Peer{Account: w.ID()})
@@ -154,7 +154,7 @@ func (w *Wallet) takeBackSend(ctx context.Context, send *operation.Record, reaso
 	switch {
 	case err != nil:
 		return err
-	case result.Saved+result.AlreadyReceived < result.SumAmount():
+	case max(result.Pending, result.Taken, result.Invalid, result.Uncertain) > 0:
 		return explainLoss(result, "the payer has sent")
 	default:
 		return fmt.Errorf("%w: %s; the payer has every coin back; use a new key to try again", ErrTransferReturned,

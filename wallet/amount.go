@@ -57,6 +57,8 @@ func convertAmountError(err error, unit fleet.Unit) error {
 			unit.FormatAmount(limitAmount(count.LowestAmount)))
 	}
 	switch {
+	case errors.Is(err, operation.ErrBalanceLimit):
+		return fmt.Errorf("%w: %w", ErrTooLarge, err)
 	case errors.Is(err, client.ErrTooManyCoins):
 		return fmt.Errorf("%w: %w; nothing was sent", ErrTooLarge, err)
 	case unit.Decimals > 0 && (errors.Is(err, ErrInsufficientCoins) || errors.Is(err, ErrRestoredCoins)):
@@ -66,8 +68,17 @@ func convertAmountError(err error, unit fleet.Unit) error {
 	}
 }
 
-// limitAmount returns amount, or MaxAmount if a 32-bit program cannot represent it.
-func limitAmount(amount int64) int { return int(min(amount, MaxAmount)) }
+// limitAmount returns amount, or MaxAmount with its sign if a 32-bit program cannot represent it.
+func limitAmount(amount int64) int { return int(max(min(amount, MaxAmount), -MaxAmount)) }
+
+// addAmounts returns limitAmount of the sum of amounts.
+func addAmounts(amounts ...int) int {
+	var sum int64
+	for _, amount := range amounts {
+		sum += int64(amount)
+	}
+	return limitAmount(sum)
+}
 
 // resolveAmount returns whichever of the two names of a request's amount is set.
 func resolveAmount(amount, count int) (int, error) {
@@ -88,15 +99,17 @@ func checkAmount(name string, amount, minimum int) error {
 	return nil
 }
 
-// checkCapacity returns [ErrTooLarge] if the balance cannot grow by amount, as can happen in a 32-bit program.
-func (w *Wallet) checkCapacity(amount int) error {
-	if w.Fleet().GetUnit() == (fleet.Unit{}) {
-		return nil
+// checkNamedAmount returns [ErrTooLarge] if the held coins ids are worth more than MaxAmount, as they can be
+// in a 32-bit program.
+func (w *Wallet) checkNamedAmount(ids []coin.ID) error {
+	var amount int64
+	for _, id := range ids {
+		holding, _ := w.client.GetHolding(id)
+		amount += int64(holding.Value.GetAmount())
 	}
-	amounts, _ := w.client.GetAmounts()
-	if total := amounts.SumHeld() + amounts.Incoming + int64(amount); total > MaxAmount {
-		return fmt.Errorf("%w: the balance would be %d, expected at most %d; nothing was changed", ErrTooLarge,
-			total, MaxAmount)
+	if amount > MaxAmount {
+		return fmt.Errorf("%w: the coins are worth %d smallest units, expected at most %d; nothing was sent",
+			ErrTooLarge, amount, MaxAmount)
 	}
 	return nil
 }

@@ -107,3 +107,14 @@ func (w *Wallet) StoreCoins(first coin.ID, count int) error {
 	w.operations.Append(entries, nil)
 	return w.store.Sync()
 }
+
+// SumStoredBalanceChanges returns the sum of the history's balance changes, which no limit caps.
+func (w *Wallet) SumStoredBalanceChanges() (sum int64) {
+	for record, err := range w.store.ListOperations(0, true) {
+		if err != nil {
+			panic(err)
+		}
+		sum += record.BalanceChange
+	}
+	return sum
+}

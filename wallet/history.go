@@ -62,6 +62,8 @@ type Operation struct {
 	// BalanceChange is the value that the operation has added to the wallet so far; a send
 	// removes its coins when they are claimed. Over the history it adds up to Owned, Sent and Rotating of [Balance].
 	BalanceChange int `json:"balance_change"`
+	// IsCapped means that the magnitude of a value is above MaxAmount, and is given as that. Only a 32-bit program sets it.
+	IsCapped bool `json:"is_capped,omitempty"`
 	// ClaimTime is when the wallet last saw a coin of a KindSend claimed, or zero.
 	ClaimTime time.Time `json:"claim_time,omitzero"`
 	// Coins lists the first MaxOperationCoins coins.
@@ -154,22 +156,26 @@ func convertOperation(operation *walletstore.Operation) Operation {
 	converted := Operation{
 		ID: OperationID(operation.ID), Kind: OperationKind(operation.Kind.String()), Time: operation.Time,
 		IdempotencyKey: operation.Key, DistinctCoins: operation.CountCoins(), Servers: listServers(operation.Servers),
-		BalanceChange: operation.BalanceChange, ClaimTime: operation.ClaimTime, IsUndelivered: operation.ResultState >= walletstore.DeliveryDue,
-		AlreadyReceived: amounts[walletstore.StatusAdopted],
-		Pending:         amounts[walletstore.StatusOpen],
-		Saved:           amounts[walletstore.StatusSaved],
-		Taken:           amounts[walletstore.StatusGone] + amounts[walletstore.StatusInvalid],
-		Invalid:         amounts[walletstore.StatusInvalid],
-		Uncertain:       operation.UncertainCount,
+		BalanceChange: limitAmount(operation.BalanceChange), ClaimTime: operation.ClaimTime, IsUndelivered: operation.ResultState >= walletstore.DeliveryDue,
+		AlreadyReceived: limitAmount(amounts[walletstore.StatusAdopted]),
+		Pending:         limitAmount(amounts[walletstore.StatusOpen]),
+		Saved:           limitAmount(amounts[walletstore.StatusSaved]),
+		Taken:           limitAmount(amounts[walletstore.StatusGone] + amounts[walletstore.StatusInvalid]),
+		Invalid:         limitAmount(amounts[walletstore.StatusInvalid]),
+		Uncertain:       limitAmount(operation.UncertainCount),
 		Coins:           make([]CoinID, min(len(operation.Coins), MaxOperationCoins)),
 	}
-	converted.Amount = converted.AlreadyReceived + converted.Pending + converted.Saved + converted.Taken
-	converted.CoinCount = converted.Amount
+	var total int64
+	for _, amount := range amounts {
+		total += amount
+	}
+	converted.Amount, converted.CoinCount = limitAmount(total), limitAmount(total)
+	converted.IsCapped = max(total, operation.BalanceChange, -operation.BalanceChange) > MaxAmount
 	if operation.Repayment != nil {
 		converted.addRepayment(operation)
 	}
 	if peer := operation.Peer; peer != nil {
-		converted.Peer, converted.Price = peer.Account, max(converted.Price, peer.Amount)
+		converted.Peer, converted.Price = peer.Account, max(converted.Price, limitAmount(peer.Amount))
 	}
 	for index := range converted.Coins {
 		converted.Coins[index] = CoinID(operation.Coins[index].Coin)

@@ -63,7 +63,7 @@ func (h *Host) RotateRestoredCoins(ctx context.Context) (total HostRotation, err
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.add(result)
-			if err == nil && result.Pending+result.AlreadyReceived+result.Invalid+result.Uncertain > 0 {
+			if err == nil && max(result.Pending, result.AlreadyReceived, result.Invalid, result.Uncertain) > 0 {
 				err = result.Err()
 			}
 			if err == nil || errors.Is(err, ErrAccountClosed) {
@@ -78,7 +78,7 @@ func (h *Host) RotateRestoredCoins(ctx context.Context) (total HostRotation, err
 
 func (r *HostRotation) add(result TransferResult) {
 	r.WalletCount += min(len(result.Coins), 1)
-	r.Saved += result.Saved
-	r.Taken += result.Taken
-	r.Pending += result.Pending
+	r.Saved = addAmounts(r.Saved, result.Saved)
+	r.Taken = addAmounts(r.Taken, result.Taken)
+	r.Pending = addAmounts(r.Pending, result.Pending)
 }

@@ -115,7 +115,7 @@ func (h *Host) storeTransfer(ctx context.Context, request *TransferRequest) (*Wa
 
 // runAddressedSend is storeTransfer in the payer w.
 func (w *Wallet) runAddressedSend(ctx context.Context, request *TransferRequest) (operation.Result, error) {
-	peer := &operation.Peer{Account: request.To, Amount: request.Amount}
+	peer := &operation.Peer{Account: request.To, Amount: int64(request.Amount)}
 	payee, payeeErr := w.host.Wallet(request.To)
 	if payeeErr == nil {
 		peer.RestoreID = payee.Gap().RestoreID

@@ -57,16 +57,13 @@ func (w *Wallet) Mint(ctx context.Context, request MintRequest) (TransferResult,
 	defer signer.releaseIDs()
 	c := call{wallet: w, coinCount: len(values)}
 	c.approve = func(ctx context.Context, started *operation.Call) error {
-		if err := w.checkCapacity(amount); err != nil {
-			return err
-		}
 		return signer.supplyOffers(ctx, started, values)
 	}
 	c.replaceIDs = func(ctx context.Context, started *operation.Call) error {
 		return signer.supplyOffers(ctx, started, started.ListLostValues())
 	}
 	return c.runTransfer(ctx, operation.Request{
-		Kind: operation.KindMint, Count: amount, Denomination: request.Denomination,
+		Kind: operation.KindMint, Count: amount, Denomination: request.Denomination, MaxBalance: MaxAmount,
 		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
 	}, request.Deferral)
 }

@@ -72,6 +72,9 @@ type TransferResult struct {
 	// IsWithheld means that change or a refund is due, and that the receive has paid none because a copy or
 	// an earlier state of the wallet may have. Kept then includes it. Settle with the payer.
 	IsWithheld bool `json:"is_withheld,omitempty"`
+	// IsCapped means that the coins are worth more than MaxAmount, so that a value may be given as that.
+	// Only a 32-bit program has such a result.
+	IsCapped bool `json:"is_capped,omitempty"`
 	// Unit is the fleet's, or zero.
 	Unit fleet.Unit `json:"unit,omitzero"`
 	// LostIDs is the value of the pending coins whose IDs another mint has won. Only a repeat of their mint
@@ -106,23 +109,26 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 		operation.StatusSaved: &result.Saved, operation.StatusAdopted: &result.AlreadyReceived,
 		operation.StatusOpen: &result.Pending, operation.StatusGone: &result.Taken, operation.StatusInvalid: &result.Invalid,
 	}
+	var total int64
 	for index, item := range stored.Coins {
 		//safeguard:replace bench-taken-coin-is-not-saved outcomes[item.Status] => outcomes[min(item.Status, operation.StatusSaved)]
 		result.Coins[index] = CoinOutcome{CoinID(item.Coin), outcomes[item.Status]}
 		amount := item.Value.GetAmount()
+		total += item.GetAmount()
 		if item.IsUncertain {
 			result.Coins[index].Outcome = OutcomeUncertain
-			result.Uncertain += amount
+			result.Uncertain = addAmounts(result.Uncertain, amount)
 			continue
 		}
-		*counts[item.Status] += amount
+		*counts[item.Status] = addAmounts(*counts[item.Status], amount)
 		if item.Status == operation.StatusInvalid && item.Generation == 0 {
-			result.invalidMintCount += amount
+			result.invalidMintCount = addAmounts(result.invalidMintCount, amount)
 		}
 		if item.NeedsID() {
-			result.LostIDs += amount
+			result.LostIDs = addAmounts(result.LostIDs, amount)
 		}
 	}
+	result.IsCapped = total > MaxAmount
 	if stored.IsAllOrNothing {
 		c.wallet.addRepayment(&result, stored)
 	}
@@ -132,7 +138,7 @@ func (c *call) buildTransferResult(stored operation.Result) TransferResult {
 
 // SumAmount returns the value of all coins of r.
 func (r TransferResult) SumAmount() int {
-	return r.Saved + r.AlreadyReceived + r.Pending + r.Taken + r.Invalid + r.Uncertain
+	return addAmounts(r.Saved, r.AlreadyReceived, r.Pending, r.Taken, r.Invalid, r.Uncertain)
 }
 
 // Err returns nil if every coin was saved, and any change paid. Otherwise it wraps the first that

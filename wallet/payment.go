@@ -153,7 +153,7 @@ func (p *Payment) Len() int { return (len(p.body) - len(p.values) - fleetIDSize)
 func (p *Payment) Amount() int {
 	amount := p.Len()
 	for index := range len(p.values) / valueSize {
-		amount += p.getValue(index).GetAmount() - 1
+		amount = addAmounts(amount, p.getValue(index).GetAmount()-1)
 	}
 	return amount
 }

@@ -58,13 +58,10 @@ func (w *Wallet) runReceive(ctx context.Context, request ReceiveRequest, peer *o
 	}
 	offers, isAllOrNothing := request.Payment.buildOffers(), request.AllOrNothing || request.Amount > 0
 	c := call{wallet: w, coinCount: len(offers), approve: func(ctx context.Context, _ *operation.Call) error {
-		if err := w.verifyValues(ctx, offers); err != nil {
-			return err
-		}
-		return w.checkCapacity(request.Payment.Amount())
+		return w.verifyValues(ctx, offers)
 	}}
 	result, err := c.runTransfer(ctx, operation.Request{
-		Kind: operation.KindReceive, Peer: peer, Offers: offers, Payment: request.Payment.body,
+		Kind: operation.KindReceive, Peer: peer, Offers: offers, Payment: request.Payment.body, MaxBalance: MaxAmount,
 		Key: request.IdempotencyKey, RestoreID: findRestoreID(request.IdempotencyKey, request.RestoreID),
 		IsAllOrNothing: isAllOrNothing, Price: request.Amount, MaxCoins: max(MaxChangeCoins, len(offers)),
 	}, request.Deferral)

@@ -72,7 +72,7 @@ func (w *Wallet) addRepayment(result *TransferResult, stored operation.Result) {
 	}
 	repayment := &Repayment{ID: OperationID(send.ID)}
 	for _, amount := range send.SumAmounts() {
-		repayment.Amount += amount
+		repayment.Amount = addAmounts(repayment.Amount, limitAmount(amount))
 	}
 	result.Kept -= repayment.Amount
 	if !send.IsAddressed() && (stored.IsCancelling || send.StatusCounts[operation.StatusSaved] > 0) {
@@ -91,7 +91,7 @@ func (w *Wallet) addRepayment(result *TransferResult, stored operation.Result) {
 // addRepayment completes o, the conversion of record, which has a Repayment. record may be a summary.
 func (o *Operation) addRepayment(record *operation.Record) {
 	repayment := record.Repayment
-	o.Price, o.Purpose, o.IsUnsettled = repayment.Price, purposes[repayment.State], record.IsUnsettled()
+	o.Price, o.Purpose, o.IsUnsettled = limitAmount(repayment.Price), purposes[repayment.State], record.IsUnsettled()
 	o.IsWithheld = record.GetRepaymentState() == operation.RepaymentWithheld
 	if record.Kind == operation.KindSend {
 		o.ReceiveID = OperationID(repayment.LinkedID)

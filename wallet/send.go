@@ -138,6 +138,9 @@ func (w *Wallet) runSend(ctx context.Context, request SendRequest, peer *operati
 	defer func() { limiter.Complete(reservedCost) }()
 	// The client reserves capacity for the transfers, because they outlast their calls. A repeat needs none.
 	c := call{wallet: w, coinCount: count, approve: func(ctx context.Context, _ *operation.Call) error {
+		if err := w.checkNamedAmount(convertIDs(request.Coins)); err != nil {
+			return err
+		}
 		if err := limiter.Reserve(capacity.ComputeCost(count), capacity.SendLimit); err != nil {
 			return err
 		}

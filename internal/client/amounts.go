@@ -48,6 +48,9 @@ func (c *Client) CountSelection(order Order) int {
 	return c.engine.Ledger.CountSelection(order)
 }
 
+// GetAmounts returns the Amounts of Client.GetAmounts.
+func (l Locked) GetAmounts() Amounts { return l.client.engine.Ledger.GetAmounts() }
+
 // HasReservations is Client.HasReservations.
 func (l Locked) HasReservations() bool { return l.client.engine.Ledger.HasReservations() }
 

@@ -771,6 +771,7 @@ components:
         price: {type: integer, minimum: 1, description: "The `amount` parameter of a receive, or the `amount` of a transfer."}
         peer: {type: string, description: The other account of an operation that belongs to a transfer inside a host.}
         is_unsettled: {type: boolean, description: The receive may still pay change or a refund.}
+        is_capped: {type: boolean, description: A value may be above what this 32-bit daemon can represent.}
         is_withheld: {type: boolean, description: As in a TransferResult.}
         purpose: {type: string, enum: [change, refund], description: "Set in a receive that has paid something back, which has `repayment_id`, and in that send, which has `receive_id`."}
         repayment_id: {$ref: "#/components/schemas/OperationID"}
@@ -858,6 +859,7 @@ components:
         refund: {$ref: "#/components/schemas/Repayment"}
         cancelled_repayment: {$ref: "#/components/schemas/Repayment"}
         settled_receives: {type: array, items: {$ref: "#/components/schemas/OperationID"}, description: "The receives with `amount` or `all_or_nothing` that a resume has finished. The counts omit them, and a repeat of each returns its result."}
+        is_capped: {type: boolean, description: A value may be above what this 32-bit daemon can represent.}
         is_withheld: {type: boolean, description: "The receive has paid no change or refund, because a copy or an earlier state of the wallet may have paid it."}
         unit: {$ref: "#/components/schemas/Unit"}
         coins: {type: array, items: {$ref: "#/components/schemas/CoinOutcome"}}

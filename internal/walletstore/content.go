@@ -21,7 +21,7 @@ type content struct {
 
 // addRemainder adds a restore of found, unless that is empty, and makes the balance changes of the operations sum to amounts.
 func (c *content) addRemainder(amounts client.Amounts, found []OperationCoin) {
-	balanceChange := int(amounts.SumHeld())
+	balanceChange := amounts.SumHeld()
 	for _, operation := range c.operations {
 		balanceChange -= operation.BalanceChange
 	}
@@ -38,7 +38,7 @@ func (c *content) addRemainder(amounts client.Amounts, found []OperationCoin) {
 }
 
 // buildRemainder returns an operation without coins that follows lastID and accounts for balanceChange.
-func buildRemainder(balanceChange int, lastID uint64) *Operation {
+func buildRemainder(balanceChange int64, lastID uint64) *Operation {
 	remainder := &Operation{Kind: KindSpent, Time: time.Now(), BalanceChange: balanceChange}
 	if balanceChange > 0 {
 		remainder.Kind = KindRestore

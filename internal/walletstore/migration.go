@@ -163,7 +163,7 @@ func convertRecords(earlier walletformat.Records, convertError func(error) error
 			if item.operation != nil {
 				lastID = item.operation.ID
 			} else if source.Remainder != 0 {
-				item.operation = buildRemainder(source.Remainder, lastID)
+				item.operation = buildRemainder(int64(source.Remainder), lastID)
 			}
 			if !yield(item, nil) {
 				return
@@ -193,7 +193,7 @@ func convertOperation(earlier *walletformat.Operation) *Operation {
 		ID: earlier.ID, Kind: OperationKind(earlier.Kind), ResultState: ResultState(earlier.ResultState),
 		Time: convertTime(earlier.Time), ClaimTime: convertTime(earlier.ClaimTime),
 		Key: earlier.Key, RequestDigest: earlier.RequestDigest, Servers: quorum.Set(earlier.Servers),
-		BalanceChange: earlier.BalanceChange, UncertainCount: earlier.UncertainCount,
+		BalanceChange: int64(earlier.BalanceChange), UncertainCount: int64(earlier.UncertainCount),
 	}
 	for _, item := range earlier.Coins {
 		operation.AddCoin(OperationCoin{Version: item.Version, Status: CoinStatus(item.Status)})

@@ -155,9 +155,9 @@ func (d *decoder) readOperation() *Operation {
 	}
 	const flags = hasResultStateFlag | hasUncertainCountFlag | hasRestoreIDFlag | hasExtensionFlag
 	operation := d.readOperationHead(OperationKind(kindByte &^ flags))
-	operation.ResultState, operation.ClaimTime, operation.BalanceChange = state, d.readTime(), int(d.readUint64())
+	operation.ResultState, operation.ClaimTime, operation.BalanceChange = state, d.readTime(), int64(d.readUint64())
 	if kindByte&hasUncertainCountFlag != 0 {
-		operation.UncertainCount = int(d.readUint64())
+		operation.UncertainCount = int64(d.readUint64())
 	}
 	if kindByte&hasRestoreIDFlag != 0 {
 		operation.RestoreID = client.RestoreID(d.readUint64())

@@ -48,14 +48,14 @@ func (d *decoder) readExtension(record *Operation) {
 	flags := d.readUint64()
 	d.require(flags < extensionLimit)
 	if flags&extensionSummaryAmounts != 0 {
-		record.SummaryAmounts = new([statusLimit]int)
+		record.SummaryAmounts = new([statusLimit]int64)
 		for status := range record.SummaryAmounts {
-			record.SummaryAmounts[status] = int(d.readUint64())
+			record.SummaryAmounts[status] = int64(d.readUint64())
 		}
 	}
 	if flags&extensionRepayment != 0 {
 		record.Repayment = &operation.Repayment{
-			State: operation.RepaymentState(d.readByte()), Price: int(d.readUint64()), LinkedID: d.readUint64(),
+			State: operation.RepaymentState(d.readByte()), Price: int64(d.readUint64()), LinkedID: d.readUint64(),
 		}
 		d.require(record.Repayment.State < operation.RepaymentStateLimit)
 		for range d.readCount() {
@@ -64,7 +64,7 @@ func (d *decoder) readExtension(record *Operation) {
 	}
 	if flags&extensionPeer != 0 {
 		record.Peer = &operation.Peer{
-			Account: string(d.readBytes()), Amount: int(d.readUint64()), RestoreID: client.RestoreID(d.readUint64()),
+			Account: string(d.readBytes()), Amount: int64(d.readUint64()), RestoreID: client.RestoreID(d.readUint64()),
 		}
 	}
 }

@@ -76,11 +76,11 @@ func (r reconciler) endDepartedCoins() {
 			}
 			payeeKind := payeeKinds[item.Version]
 			if payeeKind == 0 {
-				send.UncertainCount += item.Value.GetAmount()
+				send.UncertainCount += item.GetAmount()
 			}
 			if item.Status = StatusSaved; payeeKind == KindReceive || payeeKind == 0 && !r.isHeld(item.Next()) {
 				item.Status = StatusGone
-				send.BalanceChange -= item.Value.GetAmount()
+				send.BalanceChange -= item.GetAmount()
 			}
 		}
 		send.RecountStatuses()

@@ -102,7 +102,7 @@ func requireSalvagedSends(t *testing.T, store *Store, sendCount, maxLostCount in
 	}
 	balanceChange, balance := 0, replayed.GetBalance()
 	for _, operation := range listOperations(t, store) {
-		balanceChange += operation.BalanceChange
+		balanceChange += int(operation.BalanceChange)
 	}
 	if balanceChange != balance.Owned+balance.Sent || !replayed.IsRestoring() {
 		t.Fatalf("balance changes sum to %d, expected those of %+v and an unfinished restore", balanceChange, balance)

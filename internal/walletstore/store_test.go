@@ -246,7 +246,7 @@ func TestHistoryFollowsEntriesAcrossCompactionAndReopening(t *testing.T) {
 	}
 	for index, operation := range operations[:2] {
 		statuses := []CoinStatus{operation.Coins[0].Status, operation.Coins[1].Status, operation.Coins[2].Status}
-		if !slices.Equal(statuses, []CoinStatus{StatusSaved, StatusGone, StatusOpen}) || operation.BalanceChange != 1-2*index || operation.ClaimTime.IsZero() != (index == 0) {
+		if !slices.Equal(statuses, []CoinStatus{StatusSaved, StatusGone, StatusOpen}) || operation.BalanceChange != int64(1-2*index) || operation.ClaimTime.IsZero() != (index == 0) {
 			t.Errorf("operation is %+v, expected one saved, one gone and one open coin, and a claim time for the send", operation)
 		}
 	}
@@ -303,7 +303,7 @@ func TestBalanceChangesAddUpToTheHeldCoins(t *testing.T) {
 			entries = append(entries, entry)
 			total, balance := 0, replayEntries(&sampleBackup.Seed, slices.Values(entries)).GetBalance()
 			for _, operation := range history {
-				if total += operation.BalanceChange; operation.BalanceChange != 0 {
+				if total += int(operation.BalanceChange); operation.BalanceChange != 0 {
 					kindCounts[operation.Kind]++
 				}
 			}

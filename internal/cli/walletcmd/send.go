@@ -140,7 +140,7 @@ func sumCoinValues(w *wallet.Wallet, ids []wallet.CoinID) (int, error) {
 	amount := len(ids)
 	for _, held := range page.Coins {
 		if _, isListed := slices.BinarySearch(ids, held.ID); isListed {
-			amount += max(held.Value, 1) - 1
+			amount += min(max(held.Value, 1)-1, wallet.MaxAmount-amount) // The send refuses a higher sum.
 		}
 	}
 	return amount, err

@@ -21,6 +21,8 @@ var (
 	ErrNoChange = errors.New("no change")
 	// ErrAlreadyReceived means that the wallet credited a coin of the payment earlier.
 	ErrAlreadyReceived = errors.New("already received")
+	// ErrBalanceLimit means that a receive or mint would exceed its [Request.MaxBalance].
+	ErrBalanceLimit = errors.New("the balance is at its limit")
 	// ErrInconsistent means that the history and the ledger contradict each other.
 	ErrInconsistent = errors.New("the history is inconsistent")
 )

@@ -19,7 +19,7 @@ const PeerKeyPrefix = "lodestone-transfer:"
 type Peer struct {
 	Account string
 	// Amount is what the Peer keeps of a send. It is 0 in the change or refund, and in every other kind.
-	Amount int
+	Amount int64
 	// RestoreID is that of the Peer when a send with an Amount was stored, and so when its derived key was created.
 	RestoreID client.RestoreID
 }

@@ -84,6 +84,9 @@ type Coin struct {
 	IsUncertain bool
 }
 
+// GetAmount returns the value of c, in a type whose sums do not wrap in a 32-bit program.
+func (c Coin) GetAmount() int64 { return int64(c.Value.GetAmount()) }
+
 // isSavedByCopy reports whether a copy of the wallet transferred c under the same key.
 func (c Coin) isSavedByCopy() bool { return c.Status == StatusSaved && c.Memo != coin.Memo{} }
 
@@ -104,10 +107,10 @@ type Record struct {
 	// StatusCounts holds the number of coins with each status.
 	StatusCounts [StatusLimit]int
 	// BalanceChange is the operation's share of the value of the held coins. The Tracker computes it.
-	BalanceChange int
+	BalanceChange int64
 	// UncertainCount is the value of the coins of a send, receive or cancel whose status says only
 	// whether the wallet has them.
-	UncertainCount int
+	UncertainCount int64
 	// RestoreID is the one that was current when a KindMint was stored.
 	RestoreID client.RestoreID
 	// Repayment is nil except in an all-or-nothing receive, and in the send of its change or refund.
@@ -115,7 +118,7 @@ type Record struct {
 	// Peer is nil except in a transfer between two accounts of a host.
 	Peer *Peer
 	// SummaryAmounts is the result of SumAmounts if Coins is truncated and any coin is worth more than 1, or nil.
-	SummaryAmounts *[StatusLimit]int
+	SummaryAmounts *[StatusLimit]int64
 	// isChanged means that the record is in the next batch of a Tracker.
 	isChanged bool
 }
@@ -140,7 +143,7 @@ func (r *Record) RecountStatuses() {
 	for _, item := range r.Coins {
 		r.StatusCounts[item.Status]++
 		if item.IsUncertain {
-			r.UncertainCount += item.Value.GetAmount()
+			r.UncertainCount += item.GetAmount()
 		}
 	}
 }
@@ -154,13 +157,21 @@ func (r *Record) CountCoins() (count int) {
 }
 
 // SumAmounts returns the value of the coins with each status. The coins of a KindRepair count as 1.
-func (r *Record) SumAmounts() [StatusLimit]int {
+func (r *Record) SumAmounts() [StatusLimit]int64 {
 	if r.SummaryAmounts != nil {
 		return *r.SummaryAmounts
 	}
-	amounts := r.StatusCounts
+	amounts := r.getUnitAmounts()
 	for _, item := range r.Coins {
-		amounts[item.Status] += item.Value.GetAmount() - 1
+		amounts[item.Status] += item.GetAmount() - 1
+	}
+	return amounts
+}
+
+// getUnitAmounts returns SumAmounts as if every coin were worth 1.
+func (r *Record) getUnitAmounts() (amounts [StatusLimit]int64) {
+	for status, count := range r.StatusCounts {
+		amounts[status] = int64(count)
 	}
 	return amounts
 }
@@ -170,7 +181,7 @@ func (r *Record) Truncate(coinCount int) Record {
 	summary := *r
 	if len(r.Coins) > coinCount {
 		summary.Coins = r.Coins[:coinCount]
-		if amounts := r.SumAmounts(); amounts != r.StatusCounts {
+		if amounts := r.SumAmounts(); amounts != r.getUnitAmounts() {
 			summary.SummaryAmounts = &amounts
 		}
 	}

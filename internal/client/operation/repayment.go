@@ -32,7 +32,7 @@ const (
 type Repayment struct {
 	State RepaymentState
 	// Price is what the receive keeps, or 0 if it keeps all.
-	Price int
+	Price int64
 	// ChangeCoins holds, while the State is RepaymentDue, the versions that the change will consist of.
 	// Every copy of the stored receive thus makes the same payment, which can be claimed once.
 	ChangeCoins []coin.Version
@@ -118,7 +118,7 @@ func (c *Call) planRepayment(locked client.Locked, coins []Coin, offers []client
 	if err := c.checkAllOrNothing(locked, coins); err != nil {
 		return nil, err
 	}
-	repayment, change := &Repayment{Price: c.request.Price}, c.request.computeChange()
+	repayment, change := &Repayment{Price: int64(c.request.Price)}, c.request.computeChange()
 	incoming := make([]client.Holding, len(offers))
 	for index := range offers {
 		//safeguard:drop all-or-nothing-reserves-its-coins

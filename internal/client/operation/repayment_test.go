@@ -24,7 +24,7 @@ func TestRepaymentNeedsTheOwnMemoOnEveryCoinOfTheSeed(t *testing.T) {
 		"uncertain":               {other: uncertain, expected: RepaymentRefund},
 		"uncertain after a gap":   {other: uncertain, hasGapSince: true, expected: RepaymentWithheld},
 	} {
-		receive := &Record{Kind: KindReceive, Coins: []Coin{own, test.other}, Repayment: &Repayment{Price: test.price}}
+		receive := &Record{Kind: KindReceive, Coins: []Coin{own, test.other}, Repayment: &Repayment{Price: int64(test.price)}}
 		receive.RecountStatuses()
 		if actual := receive.decideRepayment(test.hasGapSince); actual != test.expected {
 			t.Errorf("%s: the state is %d, expected %d", name, actual, test.expected)

@@ -36,6 +36,8 @@ type Request struct {
 	Count int
 	// MaxAmount is that of the client.Order of a send. MaxCoins is that of a send, or of the change of a receive.
 	MaxAmount, MaxCoins int
+	// MaxBalance, unless it is 0, is the most that the held and incoming coins may be worth after a receive or mint.
+	MaxBalance int64
 	// Denomination is the value of each coin of a mint, or 0 if its driver chooses.
 	Denomination int
 	// IsAllOrNothing makes a receive refund its coins unless it gets all. With a Price, which

@@ -95,7 +95,7 @@ func (t *Tracker) findTracked(stored *Record) *Record {
 func (t *Tracker) applyEntry(entry *client.Entry, now time.Time) {
 	version, held := entry.Version, coin.Version{Coin: entry.Version.Coin, Generation: entry.HeldGeneration}
 	payer, payee := t.settleCoins(entry, now)
-	amount := entry.Value.GetAmount()
+	amount := int64(entry.Value.GetAmount())
 	found := Coin{Version: version, Value: entry.Value, Status: StatusSaved, Memo: entry.Memo}
 	switch entry.Kind {
 	case client.EntrySpent:
@@ -131,7 +131,7 @@ func (t *Tracker) recordDeparture(payer *Record, version coin.Version, value coi
 		item := Coin{Version: version, Value: value, Status: StatusGone}
 		payer = t.addToImplicitOperation(&t.spent, KindSpent, item, now)
 	}
-	payer.BalanceChange -= value.GetAmount()
+	payer.BalanceChange -= int64(value.GetAmount())
 }
 
 func (t *Tracker) addToImplicitOperation(operation **Record, kind Kind, item Coin, now time.Time) *Record {
@@ -172,7 +172,7 @@ func (t *Tracker) settleCoins(entry *client.Entry, now time.Time) (payer, payee 
 		operation.StatusCounts[item.Status]++
 		item.IsUncertain = entry.Fate == client.FateUncertain && operation.mayHaveUncertainCoins() && item.Status == StatusGone
 		if item.IsUncertain || entry.Fate == client.FateUncertain && operation.Kind == KindSend {
-			operation.UncertainCount += item.Value.GetAmount()
+			operation.UncertainCount += item.GetAmount()
 		}
 		switch {
 		case operation.Kind != KindSend:

@@ -72,6 +72,9 @@ func (c *Call) startTransfer(locked client.Locked, coins []Coin) error {
 		return err
 	}
 	offers, hasNewIntent, err := c.selectOpenOffers(locked, coins)
+	if err == nil {
+		err = c.checkBalanceLimit(locked, offers)
+	}
 	var reserved []coin.Version
 	if err == nil && c.request.IsAllOrNothing {
 		reserved, err = c.planRepayment(locked, coins, offers)
@@ -135,6 +138,25 @@ func (c *Call) selectOpenOffers(locked client.Locked, coins []Coin,
 		offers = append(offers, offer)
 	}
 	return offers, hasNewIntent, nil
+}
+
+// checkBalanceLimit returns ErrBalanceLimit if the new ones of offers would raise the balance above MaxBalance.
+func (c *Call) checkBalanceLimit(locked client.Locked, offers []client.Offer) error {
+	if c.request.MaxBalance == 0 {
+		return nil
+	}
+	var added int64
+	for index := range offers {
+		if offer := &offers[index]; !locked.HasIntent(offer.Version) && !locked.IsHeld(offer.Version) {
+			added += int64(offer.Value.GetAmount())
+		}
+	}
+	amounts := locked.GetAmounts()
+	if total := amounts.SumHeld() + amounts.Incoming + added; added > 0 && total > c.request.MaxBalance {
+		return fmt.Errorf("%w: it would be %d smallest units, expected at most %d; nothing was changed",
+			ErrBalanceLimit, total, c.request.MaxBalance)
+	}
+	return nil
 }
 
 func listOfferIDs(offers []client.Offer) []coin.ID {

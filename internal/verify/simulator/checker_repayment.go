@@ -57,7 +57,7 @@ func (c *resultChecker) observeRepayment(a *operationWallet, records []*operatio
 	paid, savedAmount := c.sumValues(send.Coins, nil), c.sumValues(receive.Coins, isSaved)
 	expected := savedAmount
 	if savedAmount == c.sumValues(receive.Coins, nil) {
-		expected = savedAmount - receive.Repayment.Price
+		expected = savedAmount - int(receive.Repayment.Price)
 	}
 	// A key may take over a receive after its refund, and add the coins that a copy has saved.
 	if paid != expected && receive.GetRepaymentState() != operation.RepaymentWithheld {

@@ -207,7 +207,7 @@ func (c *resultChecker) checkHistory(a *operationWallet) {
 	balance, _ := a.run.client.GetAmounts()
 	hasLostMint, hasMinted := false, false
 	for _, record := range a.records.listRecords() {
-		sum += record.BalanceChange
+		sum += int(record.BalanceChange)
 		if record.IsPendingTransfer() && !slices.ContainsFunc(record.Coins, operation.Coin.NeedsID) {
 			c.failf("operation %d of %v is open after every transfer has ended", record.ID, a.index)
 		}

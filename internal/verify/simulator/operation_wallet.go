@@ -40,7 +40,7 @@ func newOperationWallet(app *application, base *wallet) *operationWallet {
 	base.crash()
 	first := &operation.Record{Kind: operation.KindRestore}
 	amounts, _ := base.openClient(base.batches).GetAmounts()
-	first.BalanceChange = int(amounts.Owned)
+	first.BalanceChange = amounts.Owned
 	app.lastID++
 	first.ID = app.lastID
 	a := &operationWallet{wallet: base, application: app, records: make(recordLog, len(base.batches))}
