@@ -95,7 +95,11 @@ func (p *checkpointPlan) addChange(change Row, previous []byte, isKnown bool) {
 func (s *Store) writeCheckpoint(state *snapshot) (*version, error) {
 	changes := listAllChanges(state.frozen)
 	plan := s.planCheckpoint(changes)
-	if err := s.sendCheckpoint(state, plan); err != nil {
+	err := s.pools.checkpointer.run(s.context, maxStallTimeout, maxStallTimeout,
+		func(ctx context.Context, checkpointer *session) error {
+			return s.sendCheckpoint(ctx, checkpointer, state, plan)
+		})
+	if err != nil {
 		return nil, err
 	}
 	next := newVersion(state.commitCount)
@@ -115,7 +119,7 @@ func (s *Store) writeCheckpoint(state *snapshot) (*version, error) {
 }
 
 // sendCheckpoint also completes plan.previousRows.
-func (s *Store) sendCheckpoint(state *snapshot, plan *checkpointPlan) error {
+func (s *Store) sendCheckpoint(ctx context.Context, checkpointer *session, state *snapshot, plan *checkpointPlan) error {
 	var batch pgx.Batch
 	if len(plan.uncachedKeys) > 0 {
 		batch.Queue(selectValues, plan.uncachedKeys).Query(func(rows pgx.Rows) error {
@@ -131,11 +135,9 @@ func (s *Store) sendCheckpoint(state *snapshot, plan *checkpointPlan) error {
 	batch.Queue(writeRows, s.term.id, state.base.commitCount, state.commitCount, plan.deletedKeys,
 		plan.inserted.keys, plan.inserted.values, plan.replaced.keys, plan.replaced.values,
 	).QueryRow(func(row pgx.Row) error { return row.Scan(nil) })
-	ctx, cancel := context.WithTimeout(s.context, queryTimeout)
-	defer cancel()
-	err := s.checkpointer.SendBatch(ctx, &batch).Close()
+	err := checkpointer.SendBatch(ctx, &batch).Close()
 	if isNoRows(err) {
 		return errTermEnded
 	}
-	return s.checkpointer.checkCommit(err)
+	return checkpointer.checkCommit(err)
 }

@@ -9,22 +9,30 @@
 //   - lodestone_log: One row for each later commit, with its keys and their new values. A null deletes.
 //   - lodestone_checkpoint: One row, with the commit count of lodestone_rows and the ID of the current term.
 //   - lodestone_terms: One row for each time that a process has acquired the store. It has a random ID, the server's
-//     timeline at its start, and the commit count and sequence of the last commit in it.
-//   - lodestone_host: One row, with the format version (1), a value that identifies the host's key, the current term,
+//     timeline at its start, and the sequence and commit count of the last commit in it. While a term runs, and after its
+//     holder has failed, only the log has that count.
+//   - lodestone_host: One row, with the format version, a value that identifies the host's key, the current term,
 //     its lease, and the latest term that has lost commits.
+//
+// The format version is 2 while the count of the current term may be outdated, and otherwise 1, which v0.5.0 opens.
 //
 // A commit adds only its row of the log, so the callers wait for little more than the server's sync. The Store keeps
 // the logged changes in memory. Every few MiB, a checkpoint in the background moves the newest change of each key.
 //
 // # Fencing
 //
-// A commit is one statement, which changes nothing unless its term has not ended and has the expected commit count.
-// A takeover ends that term in the same row, so safety of writes depends on no clock. A checkpoint is fenced
+// A commit is one statement, which locks its term's row, and changes nothing unless that term has not ended and the
+// previous commit is the last. So it can be repeated on another connection. A takeover ends the term in the same row, so safety of writes depends on no clock. A checkpoint is fenced
 // in the same way by its own row.
 //
 // Reads come from a cache, and need the lease. The holder counts it from the moment at which it sent its last
 // successful renewal. A standby counts a tenth longer, from the moment at which it first saw that renewal. They
 // compare no clocks. A Store whose lease has expired, or one of whose commits has failed, is unusable for good.
+//
+// # Connections
+//
+// A term uses one server, with a pool each for its lease, commits, checkpoints and reads. It ends if one of them
+// has no session and gets none. A timeout covers a stall, and never a whole exchange.
 //
 // # Lost commits
 //
@@ -37,5 +45,5 @@
 //
 // The position file is a JSON object of version 1: term, term_id and commit_count, is_final if this process held
 // that term and has made its last commit in it, and that process's random verifier_id if replication was synchronous.
-// Spaces pad it to 256 bytes.
+// server_time tells whether a gap is later than the position. Spaces pad it to 256 bytes.
 package pgstore

@@ -10,7 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-const formatVersion = 1
+// In the tables of version 1, the row of the current term counts its commits. In version 2 only the log does.
+const stagedFormatVersion, maxFormatVersion = 1, 2
 
 // createTables takes a lock first, because concurrent CREATE TABLE IF NOT EXISTS statements fail. The values are
 // encrypted, so the storage mode skips their compression. The free space keeps most updates on their page.
@@ -74,7 +75,7 @@ func Stage(ctx context.Context, config Config, id MoveID, sequence uint64, rows 
 			WITH host AS (INSERT INTO lodestone_host VALUES ($1, $2, $3, true, 1, 0, 0, 0)),
 				checkpoint AS (INSERT INTO lodestone_checkpoint VALUES ($4, 0))
 			INSERT INTO lodestone_terms VALUES (1, $4, `+timelineExpression+`, 0, $5)`,
-			formatVersion, config.KeyCheck, id[:], generateID(), sequence)
+			stagedFormatVersion, config.KeyCheck, id[:], generateID(), sequence)
 		return err
 	})
 	err = s.checkCommit(err)

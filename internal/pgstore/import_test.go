@@ -16,13 +16,16 @@ func TestURLWithAPasswordIsRefusedWithoutQuotingIt(t *testing.T) {
 		"postgresql://127.0.0.1/name?password=hunter2", "postgres://127.0.0.1/name?pass%77ord=hunter2",
 		"postgres://127.0.0.1/name?sslpassword=hunter2", "host=127.0.0.1 password = hunter2", "hunter2",
 		"postgres://127.0.0.1/name?pass%77ord=hunter2&a=%zz", "postgres://user:hunter2", "",
-		"postgres://user%3Ahunter2@127.0.0.1/name",
+		"postgres://user%3Ahunter2@127.0.0.1/name", "postgres://user:1/name?user=hunter2@127.0.0.1/name",
 	} {
 		if err := CheckURL(url); !errors.Is(err, ErrConfig) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("CheckURL(%q) = %v, expected ErrConfig without the password", url, err)
 		}
 	}
 	requireNoError(t, CheckURL("postgres://user@127.0.0.1:5432,[::1]:5433/name"))
+	requireNoError(t, CheckURL("postgres://127.0.0.1:5432/name?user=app@tenant&sslmode=require"))
+	requireNoError(t, CheckURL("postgres://127.0.0.1:5432/name?sslmode=require&user=app%40tenant"))
+	requireNoError(t, CheckURL("postgres://app%40tenant@127.0.0.1:5432/name"))
 	requireNoError(t, CheckURL("postgres:///name?host=/run/postgresql"))
 }
 
@@ -67,8 +70,8 @@ func TestOnlyAnActivatedStoreOfTheSameKeyIsAcquired(t *testing.T) {
 	s := acquireStore(t, config)
 	requireValue(t, s, "part-a", "")
 	requireValue(t, s, "part-b", "1")
-	server.Execute("UPDATE lodestone_host SET format_version = 2")
-	requireRefusal(acquire(buildConfig(t, server.GetURL())), "format version 2")
+	server.Execute("UPDATE lodestone_host SET format_version = 3")
+	requireRefusal(acquire(buildConfig(t, server.GetURL())), "format version 3")
 }
 
 func TestIncompleteLogIsRefused(t *testing.T) {

@@ -16,8 +16,19 @@ const renewalsPerLease = 10
 const renewLease = `
 	UPDATE lodestone_host SET renewal_count = renewal_count + 1, lease_ms = $4
 	WHERE term = $1 AND loss_term < term
-		AND EXISTS (SELECT FROM lodestone_terms WHERE term = $1 AND id = $2 AND commit_count >= $3)
+		AND EXISTS (SELECT FROM lodestone_terms
+			WHERE term = $1 AND id = $2 AND greatest(commit_count, ` + lastCommitExpression + `) >= $3)
 	RETURNING ` + isSynchronousExpression
+
+// releaseLease follows the last commit of a term. With that commit's count, the tables have version 1 again.
+const releaseLease = `
+	WITH host AS (
+		UPDATE lodestone_host SET renewal_count = renewal_count + 1, lease_ms = 0, format_version = 1
+		WHERE term = $1 AND loss_term < term
+			AND EXISTS (SELECT FROM lodestone_terms WHERE term = $1 AND id = $2) AND ` + lastCommitExpression + ` = $3
+		RETURNING true
+	)
+	UPDATE lodestone_terms SET commit_count = $3 WHERE term = $1 AND EXISTS (SELECT FROM host)`
 
 var errTermEnded = errors.New("another daemon has taken over, or the database has lost commits")
 
@@ -27,7 +38,8 @@ type term struct {
 	sequence                          uint64
 	// checkpointCount is the commit count of the last checkpoint.
 	checkpointCount int64
-	verifierID      int64
+	// verifierID and serverTime are those of the position.
+	verifierID, serverTime int64
 	// startTime precedes the statement that began the term.
 	startTime time.Time
 }
@@ -66,7 +78,7 @@ func (s *Store) fail(cause error) error {
 func (s *Store) keepLease() {
 	for {
 		sendTime := time.Now()
-		if err := s.renewLease(s.config.Lease); err != nil {
+		if err := s.renewLease(); err != nil {
 			_ = s.fail(err)
 			return
 		}
@@ -80,13 +92,12 @@ func (s *Store) keepLease() {
 }
 
 // renewLease stores the time for which a standby must wait. Close does not interrupt it, since it needs the session.
-func (s *Store) renewLease(lease time.Duration) error {
-	ctx, cancel := context.WithDeadline(s.leaseContext, *s.leaseExpiry.Load())
-	defer cancel()
-	commitCount := s.head.Load().commitCount
-	row := s.leaseSession.QueryRow(ctx, renewLease, s.term.number, s.term.id, commitCount, lease.Milliseconds())
+func (s *Store) renewLease() error {
 	var isSynchronous bool
-	err := row.Scan(&isSynchronous)
+	err := s.useLeaseSession(func(ctx context.Context, lease *session) error {
+		return lease.checkCommit(lease.QueryRow(ctx, renewLease, s.term.number, s.term.id, s.head.Load().commitCount,
+			s.config.Lease.Milliseconds()).Scan(&isSynchronous))
+	})
 	if isNoRows(err) {
 		return errTermEnded
 	} else if errors.Is(err, context.DeadlineExceeded) {
@@ -94,7 +105,22 @@ func (s *Store) renewLease(lease time.Duration) error {
 	} else if err == nil {
 		s.verifierID.Store(getVerifierID(isSynchronous))
 	}
-	return s.leaseSession.checkCommit(err)
+	return err
+}
+
+// releaseLease lets a standby take over at once. After a failure the lease expires.
+func (s *Store) releaseLease() {
+	_ = s.useLeaseSession(func(ctx context.Context, lease *session) error {
+		_, err := lease.Exec(ctx, releaseLease, pgx.QueryExecModeExec, s.term.number, s.term.id, s.head.Load().commitCount)
+		return err
+	})
+}
+
+// useLeaseSession limits use to the rest of the lease.
+func (s *Store) useLeaseSession(use func(context.Context, *session) error) error {
+	ctx, cancel := context.WithDeadline(s.leaseContext, *s.leaseExpiry.Load())
+	defer cancel()
+	return s.leasePool.run(ctx, s.config.Lease, s.config.Lease, use)
 }
 
 // syncPosition syncs the position file until s fails or is closed. A slow disk thus delays no commit or renewal.
@@ -115,5 +141,5 @@ func (s *Store) syncPosition() {
 }
 
 func (s *Store) getPosition(isFinal bool) position {
-	return position{s.term.number, s.term.id, s.head.Load().commitCount, isFinal, s.verifierID.Load()}
+	return position{s.term.number, s.term.id, s.head.Load().commitCount, isFinal, s.verifierID.Load(), s.term.serverTime}
 }

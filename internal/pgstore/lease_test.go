@@ -103,12 +103,15 @@ func TestCommitThatAwaitsReplicationIsNeitherCancelledNorAcknowledged(t *testing
 	}
 
 	s := acquireStore(t, config)
-	_, err := s.writer.Exec(t.Context(), "SET statement_timeout = '1s'")
+	writer, err := s.pools.writer.acquire(t.Context())
 	requireNoError(t, err)
+	_, err = writer.Exec(t.Context(), "SET statement_timeout = '1s'")
+	requireNoError(t, err)
+	s.pools.writer.release(writer)
 	result := startCommit(s, "part-a")
 	server.WaitForRow(selectWaitingCommit + " AND now() - query_start > '1.2s'")
 	// The driver sends this request when a context ends.
-	requireError(t, s.writer.PgConn().CancelRequest(t.Context()), errCancelRefused)
+	requireError(t, writer.PgConn().CancelRequest(t.Context()), errCancelRefused)
 	_ = s.fail(s.describeExpiry())
 	requireError(t, <-result, rowstore.ErrUnavailable)
 	requireNoError(t, s.Close())

@@ -3,6 +3,7 @@ package pgstore
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -15,15 +16,30 @@ const (
 	maxLogCheckpoints = 4
 	// changeOverhead makes the size of many small changes reflect their cost.
 	changeOverhead = 32
+	// commitSizePerLease is the size of changes for which a commit may stall for one more lease. Socket buffers hide
+	// the progress of its upload, and the server takes longer.
+	commitSizePerLease = 256 << 10
 )
 
+// lastCommitExpression is the count of the last stored commit.
+const lastCommitExpression = `(
+	SELECT coalesce((SELECT l.commit_count FROM lodestone_log l WHERE l.commit_count > c.commit_count
+		ORDER BY 1 DESC LIMIT 1), c.commit_count) FROM lodestone_checkpoint c)`
+
+// commitFence selects the row of the term, unless that has ended or the server lacks the previous commit.
+// The primary key of the log refuses a commit that is stored already.
+const commitFence = `term = $1 AND id = $2 AND NOT is_ended AND (
+	EXISTS (SELECT FROM lodestone_log WHERE commit_count = $3) OR (SELECT commit_count FROM lodestone_checkpoint) = $3)`
+
+const insertCommit = "INSERT INTO lodestone_log SELECT $3 + 1, $4, $5 FROM fence RETURNING true"
+
 // appendCommit is a whole commit. The server has all of it before it takes a lock, so a paused client holds none.
-const appendCommit = `
-	WITH fence AS (
-		UPDATE lodestone_terms SET commit_count = commit_count + 1, sequence = $4
-		WHERE term = $1 AND id = $2 AND commit_count = $3 AND NOT is_ended RETURNING commit_count
-	)
-	INSERT INTO lodestone_log SELECT commit_count, $5, $6 FROM fence RETURNING true`
+// It only locks the term's row: during a dump the server would keep, and scan, every version of an updated one.
+const appendCommit = "WITH fence AS (SELECT FROM lodestone_terms WHERE " + commitFence + " FOR SHARE) " + insertCommit
+
+// appendCommitWithSequence is for a commit that changes the sequence.
+const appendCommitWithSequence = "WITH fence AS (UPDATE lodestone_terms SET sequence = $6 WHERE " + commitFence +
+	" RETURNING true) " + insertCommit
 
 const selectLog = "SELECT commit_count, keys, new_values FROM lodestone_log WHERE commit_count > $1 ORDER BY 1"
 
@@ -61,55 +77,67 @@ func (s *Store) changeHead(change func(*snapshot)) *snapshot {
 }
 
 // replayLog reads the commits that earlier terms have logged since the last checkpoint.
-func (s *Store) replayLog() error {
-	ctx, cancel := context.WithTimeout(s.context, queryTimeout)
-	defer cancel()
+func (s *Store) replayLog(ctx context.Context, reader *session) error {
+	s.log.changes, s.log.size = newChangeSet(), 0
 	var changes columns
-	var commitCount int64
-	rows, _ := s.writer.Query(ctx, selectLog, s.term.checkpointCount) // ForEachRow returns the error.
-	result, err := pgx.ForEachRow(rows, []any{&commitCount, &changes.keys, &changes.values}, func() error {
-		if len(changes.keys) != len(changes.values) {
-			return fmt.Errorf("%w: commit %d in lodestone_log is malformed", ErrConfig, commitCount)
-		}
-		s.log.addChanges(changes)
-		return nil
+	var commitCount, length int64
+	var batch pgx.Batch
+	batch.Queue("SELECT set_config('statement_timeout', '0', true)") // It would include the transfer of the result.
+	batch.Queue(selectLog, s.term.checkpointCount).Query(func(rows pgx.Rows) error {
+		_, err := pgx.ForEachRow(rows, []any{&commitCount, &changes.keys, &changes.values}, func() error {
+			if length++; len(changes.keys) != len(changes.values) {
+				return fmt.Errorf("%w: commit %d in lodestone_log is malformed", errContent, commitCount)
+			}
+			s.log.addChanges(changes)
+			return nil
+		})
+		return err
 	})
+	err := reader.SendBatch(ctx, &batch).Close()
 	if err == nil {
-		err = s.checkLogLength(result.RowsAffected())
+		err = s.checkLogLength(ctx, reader, length)
 	}
 	s.changeHead(func(head *snapshot) { head.active = s.log.changes.Clone() })
 	return err
 }
 
-func (s *Store) checkLogLength(length int64) error {
+func (s *Store) checkLogLength(ctx context.Context, reader *session, length int64) error {
 	expected := s.term.commitCount - s.term.checkpointCount
 	if length == expected {
 		return nil
 	}
 	// A later term may have changed the log.
-	row := s.writer.QueryRow(s.context, "SELECT true FROM lodestone_checkpoint WHERE term_id = $1", s.term.id)
-	if row.Scan(nil) != nil {
+	row := reader.QueryRow(ctx, "SELECT true FROM lodestone_checkpoint WHERE term_id = $1", s.term.id)
+	if err := row.Scan(nil); isNoRows(err) {
 		return errTermEnded
+	} else if err != nil {
+		return err
 	}
 	return fmt.Errorf("%w: lodestone_log has %d commits, expected %d; restore all tables from one backup",
-		ErrConfig, length, expected)
+		errContent, length, expected)
 }
 
 // commit logs the changes of t in one round trip, stores the position, and then publishes them.
 // The caller holds writerMutex.
 func (s *Store) commit(t *transaction) error {
 	changes := columns{make([][]byte, 0, t.changes.Len()), make([][]byte, 0, t.changes.Len())}
+	size := 0
 	t.changes.Ascend(func(change Row) bool {
 		changes.addRow(change)
+		size += len(change.Key) + len(change.Value)
 		return true
 	})
-	ctx, cancel := context.WithTimeout(s.context, queryTimeout)
-	defer cancel()
-	err := s.writer.QueryRow(ctx, appendCommit, s.term.number, s.term.id, t.state.commitCount, t.sequence,
-		changes.keys, changes.values).Scan(nil)
+	statement, arguments := appendCommit, []any{s.term.number, s.term.id, t.state.commitCount, changes.keys, changes.values}
+	if t.sequence != t.state.sequence {
+		statement, arguments = appendCommitWithSequence, append(arguments, t.sequence)
+	}
+	timeout := s.config.Lease + min(s.config.Lease*time.Duration(size/commitSizePerLease), maxStallTimeout)
+	err := s.pools.writer.run(s.context, timeout, timeout, func(ctx context.Context, writer *session) error {
+		return writer.checkCommit(writer.QueryRow(ctx, statement, arguments...).Scan(nil))
+	})
 	if isNoRows(err) {
 		return errTermEnded
-	} else if err := s.writer.checkCommit(err); err != nil {
+	} else if err != nil {
 		return err
 	}
 	next := s.getPosition(false)

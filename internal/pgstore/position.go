@@ -28,6 +28,9 @@ type position struct {
 	IsFinal bool `json:"is_final"`
 	// VerifierID is the currentRunID of the holder of Term if its commits awaited a replica, and otherwise 0.
 	VerifierID int64 `json:"verifier_id,omitempty"`
+	// ServerTime is the start of Term, or of the latest gap if that is later, by the database's clock in Unix
+	// microseconds. It is 0 in a file of v0.5.0.
+	ServerTime int64 `json:"server_time,omitempty"`
 }
 
 // currentRunID differs after each restart of the program.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 )
 
@@ -129,22 +130,25 @@ func (s *Store) fetchPage(base *version, request pageRequest) (page, *version, e
 
 // queryPage returns a page and the commit count of its checkpoint. Without the term of s, that is -1.
 func (s *Store) queryPage(request pageRequest) (result page, commitCount int64, err error) {
-	ctx, cancel := context.WithTimeout(s.context, queryTimeout)
-	defer cancel()
 	query := selectFirstPage
 	if request.isDescending {
 		query = selectLastPage
 	}
-	rows, _ := s.readers.Query(ctx, query, s.term.id, request.start, request.end, request.rowLimit,
-		request.rowLimit*pageSizePerRow) // rows.Err returns the error.
-	defer rows.Close()
-	var row Row
-	commitCount = -1
-	for rows.Next() && rows.Scan(&commitCount, &row.Key, &row.Value) == nil && row.Key != nil {
-		result.rows = append(result.rows, row)
+	err = s.pools.readers.run(s.context, s.config.Lease, maxStallTimeout, func(ctx context.Context, reader *session) error {
+		rows, _ := reader.Query(ctx, query, s.term.id, request.start, request.end, request.rowLimit,
+			request.rowLimit*pageSizePerRow) // rows.Err returns the error.
+		var row Row
+		result.rows, commitCount = nil, -1
+		for rows.Next() && rows.Scan(&commitCount, &row.Key, &row.Value) == nil && row.Key != nil {
+			result.rows = append(result.rows, row)
+		}
+		rows.Close()
+		return rows.Err()
+	})
+	if hadFailed := s.hasReadFailed.Swap(err != nil); err != nil && !hadFailed && s.Err() == nil {
+		slog.Warn("a read of the database has failed", "error", err)
 	}
-	rows.Close()
-	if err := rows.Err(); err != nil {
+	if err != nil {
 		return page{}, 0, wrapUnavailable(err)
 	}
 	return buildPage(request, result.rows), commitCount, nil

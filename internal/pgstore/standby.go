@@ -1,14 +1,16 @@
 package pgstore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 )
 
 const (
@@ -19,24 +21,10 @@ const (
 	verificationLeases = 4
 )
 
-// timelineExpression changes with a promotion, a point-in-time recovery, an upgrade and the restore of a dump.
-const timelineExpression = `concat_ws('/', (SELECT system_identifier FROM pg_control_system()),
-	left(pg_walfile_name(pg_current_wal_lsn()), 8), (SELECT oid FROM pg_database WHERE datname = current_database()),
-	'lodestone_terms'::regclass::oid)`
-
-// isSynchronousExpression is true if each commit, and so each takeover, awaits a replica.
-const isSynchronousExpression = `current_setting('synchronous_standby_names') <> ''`
-
-const selectState = `
-	SELECT format_version, key_check, is_staged, renewal_count, lease_ms, loss_term, t.term, id, timeline, commit_count,
-		coalesce((SELECT commit_count FROM lodestone_terms WHERE term = $1 AND id = $2), -1),
-		` + isSynchronousExpression + `
-	FROM lodestone_host h JOIN lodestone_terms t USING (term)`
-
 // beginTerm changes nothing if the lease was renewed. It waits for a running commit or checkpoint of the previous term.
 const beginTerm = `
 	WITH lease AS (
-		UPDATE lodestone_host SET term = term + 1, renewal_count = 0, lease_ms = $3
+		UPDATE lodestone_host SET term = term + 1, renewal_count = 0, lease_ms = $3, format_version = 2
 		WHERE term = $1 AND renewal_count = $2 RETURNING loss_term
 	), previous AS (
 		UPDATE lodestone_terms SET is_ended = true WHERE term = $1 AND EXISTS (SELECT FROM lease)
@@ -46,32 +34,33 @@ const beginTerm = `
 	), next AS (
 		INSERT INTO lodestone_terms SELECT $1 + 1, $4, $5, commit_count, sequence FROM previous
 	)
-	SELECT previous.commit_count, sequence, loss_term, checkpoint.commit_count
-	FROM lease LEFT JOIN previous ON true LEFT JOIN checkpoint ON true`
+	SELECT sequence, loss_term, checkpoint.commit_count FROM lease LEFT JOIN previous ON true LEFT JOIN checkpoint ON true`
 
-// leaseState changes with each renewal.
-type leaseState struct{ termID, renewalCount int64 }
+// countCommits follows beginTerm in its transaction. Only a later statement sees the commit for which that has waited.
+const countCommits = `
+	UPDATE lodestone_terms SET commit_count = greatest(commit_count, ` + lastCommitExpression + `)
+	WHERE term IN ($1::bigint, $1::bigint + 1) AND EXISTS (SELECT FROM lodestone_terms WHERE term = $1 + 1 AND id = $2)
+	RETURNING commit_count, now()`
 
-// state is what a standby reads in one poll.
-type state struct {
-	leaseState
-	term, commitCount, lossTerm int64
-	lease                       time.Duration
-	// termTimeline is the timeline on which the term began.
-	termTimeline string
-	// ownCommitCount is the stored commit count of the term of the standby's position, or -1 if that term is missing.
-	ownCommitCount int64
-	isSynchronous  bool
-}
+// acceptedConfigs has the URL and position file of each Config with which this process has read its host.
+var acceptedConfigs sync.Map
+
+func (c *Config) getIdentity() [2]string { return [2]string{c.URL, c.PositionPath} }
 
 // standby is one call of Acquire.
 type standby struct {
 	config   *Config
 	file     *positionFile
 	position position
-	// session is nil while there is no connection. timeline is that of its server.
+	// session and pools are nil while there is no connection. timeline is that of its server.
 	session  *session
+	pools    *poolSet
 	timeline string
+	// firstState is the first that session has read. isReplicated means that no visible commit still lacks its replica.
+	firstState   *state
+	isReplicated bool
+	// hasLoggedPoolError is true from a failure of pools until they have all been open for a while.
+	hasLoggedPoolError bool
 	// observed has been the state of the lease on this timeline since observationTime.
 	observed        leaseState
 	observationTime time.Time
@@ -81,7 +70,11 @@ type standby struct {
 }
 
 // Acquire waits until no other process holds the lease, and returns the Store. It also waits while the database is
-// unreachable, and logs each reason once. The errors to expect are that of ctx, and one that wraps [ErrConfig].
+// unreachable, and logs each reason once. The errors to expect are that of ctx, one that wraps [ErrConfig], and
+// rowstore.ErrUnavailable if the term ends at once.
+//
+// A process that has read its host before also waits while the server refuses it or lacks the tables, as happens during
+// the change of a password or a restore.
 func Acquire(ctx context.Context, config Config) (*Store, error) {
 	config.Lease = cmp.Or(config.Lease, DefaultLease)
 	if config.Lease < MinLease {
@@ -95,21 +88,24 @@ func Acquire(ctx context.Context, config Config) (*Store, error) {
 	for {
 		begun, err := s.poll(ctx)
 		if begun != nil {
-			return openStore(s.config, s.file, s.session, begun)
+			return openStore(s, begun)
 		}
 		delay := pollInterval
 		if err != nil {
-			s.session.close()
-			s.session, delay, err = nil, reconnectInterval, classifyError(err)
+			s.disconnect()
+			delay, err = reconnectInterval, classifyError(err)
 		}
-		if errors.Is(err, ErrConfig) {
+		_, wasAccepted := acceptedConfigs.Load(config.getIdentity())
+		if errors.Is(err, errContent) || errors.Is(err, ErrConfig) && !wasAccepted {
 			return nil, errors.Join(err, file.writeIfChanged(s.position))
+		} else if errors.Is(err, ErrConfig) {
+			s.logOnce(slog.LevelError, "waiting for the database to accept this daemon again", "error", err)
 		} else if err != nil && ctx.Err() == nil {
 			s.logOnce(slog.LevelWarn, "waiting for the database", "error", err)
 		}
 		select {
 		case <-ctx.Done():
-			s.session.close()
+			s.disconnect()
 			return nil, errors.Join(ctx.Err(), file.writeIfChanged(s.position))
 		case <-time.After(delay):
 		}
@@ -131,19 +127,49 @@ func (s *standby) poll(ctx context.Context) (*term, error) {
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.config.Lease)
-	defer cancel()
 	current, err := s.readState(ctx)
+	if err == nil {
+		err = s.maintainPools()
+	}
 	if err != nil {
 		return nil, err
 	}
+	return s.handleState(ctx, current)
+}
+
+// runStatement limits the stall of use, which uses the session of s.
+func (s *standby) runStatement(ctx context.Context, use func(context.Context) error) error {
+	return s.session.checkCommit(s.session.limitStall(ctx, s.config.Lease+s.session.connectDuration, use))
+}
+
+// maintainPools keeps the sessions of the next term open, as far as the server allows.
+func (s *standby) maintainPools() (err error) {
+	if s.pools == nil {
+		s.pools, err = s.config.startPools(s.session, s.timeline)
+		return err
+	}
+	poolErr := s.pools.getError()
+	if poolErr != nil && !s.hasLoggedPoolError {
+		slog.Warn("this standby lacks connections that its takeover needs", "error", poolErr)
+		s.hasLoggedPoolError = true
+	}
+	if age := time.Since(s.pools.startTime); poolErr != nil && age > growthInterval {
+		s.pools.restartEndedPools()
+	} else if poolErr == nil && age > maxStallTimeout {
+		s.hasLoggedPoolError = false
+	}
+	return nil
+}
+
+func (s *standby) handleState(ctx context.Context, current state) (*term, error) {
 	//safeguard:false database-lower-commit-is-a-loss
 	if !s.isPositionAccountedFor(current) {
 		slog.Error("the database has lost commits, so the host gets a gap", "known_term", s.position.Term,
 			"known_commit", s.position.CommitCount, "stored_term", current.term, "stored_commit", current.commitCount)
 		return nil, s.recordLoss(ctx, current)
 	}
-	s.advancePosition(current)
+	visible := s.buildPosition(current)
+	s.advancePosition(current, visible)
 	if current.leaseState != s.observed {
 		s.observed, s.observationTime = current.leaseState, time.Now()
 	}
@@ -151,7 +177,7 @@ func (s *standby) poll(ctx context.Context) (*term, error) {
 	//safeguard:replace database-timeline-verified current.termTimeline == s.timeline => true
 	isVerified := current.termTimeline == s.timeline || current.lossTerm == current.term
 	switch {
-	case s.position.IsFinal && (isVerified || s.canVerifyTimeline()):
+	case visible.IsFinal && (isVerified || s.canVerifyTimeline(visible)):
 	case !isVerified && silence < verificationLeases*max(current.lease, s.config.Lease):
 		s.logOnce(slog.LevelWarn, "the database has a new timeline; waiting for the last active daemon to verify it")
 		return nil, nil
@@ -166,66 +192,81 @@ func (s *standby) poll(ctx context.Context) (*term, error) {
 	return s.beginTerm(ctx, current)
 }
 
-// advancePosition moves the position of s to current, which has it or has recorded its loss.
-func (s *standby) advancePosition(current state) {
+// buildPosition returns the position of s if it included all of current.
+func (s *standby) buildPosition(current state) position {
+	visible := position{Term: current.term, TermID: current.termID, CommitCount: current.commitCount}
+	visible.ServerTime = current.serverTime
 	if attempted := s.attemptedTerms[current.termID]; attempted != nil {
-		s.position = position{IsFinal: true, VerifierID: attempted.verifierID}
-	} else if s.position.TermID != current.termID {
-		s.position = position{}
+		visible.IsFinal, visible.VerifierID = true, attempted.verifierID
+	} else if s.position.TermID == current.termID {
+		visible.IsFinal, visible.VerifierID = s.position.IsFinal, s.position.VerifierID
 	}
-	s.position.Term, s.position.TermID, s.position.CommitCount = current.term, current.termID, current.commitCount
+	return visible
+}
+
+// advancePosition moves the position of s toward visible, that of current, which has it or has recorded its loss.
+//
+// A restart of the primary shows the commits that still awaited the replica. Nobody has acknowledged those, so their
+// loss is none. A change during one session has awaited the replica, which then has all that was visible before too.
+func (s *standby) advancePosition(current state, visible position) {
+	if s.firstState == nil {
+		s.firstState = &current
+	}
+	s.isReplicated = s.isReplicated || !current.isSynchronous ||
+		current.leaseState != s.firstState.leaseState || current.commitCount != s.firstState.commitCount
+	if !s.isReplicated {
+		visible.CommitCount-- // A holder sends a commit only after the previous one is replicated.
+	}
+	isLost := s.position.Term > 0 && current.ownCommitCount < s.position.CommitCount
+	switch {
+	case s.position.TermID != current.termID:
+		// A holder renews only a term whose beginning is replicated.
+		if s.isReplicated || current.renewalCount > 0 || isLost {
+			s.position = visible
+		}
+	case !s.position.IsFinal:
+		s.position.ServerTime = visible.ServerTime
+		s.position.CommitCount = max(s.position.CommitCount, visible.CommitCount)
+	}
+	s.position.CommitCount = max(s.position.CommitCount, 0)
 	s.file.writeIfDue(s.position)
 }
 
 // canVerifyTimeline reports whether s, the holder of the last stored term, can exclude that a later term is lost.
 // Another process may have held one while s was stopped, or while s and an asynchronous replica were cut off.
-func (s *standby) canVerifyTimeline() bool {
-	//safeguard:replace database-verifier-saw-last-term s.position.VerifierID == currentRunID => true
-	return s.position.VerifierID == currentRunID || s.config.IsMoved
+func (s *standby) canVerifyTimeline(visible position) bool {
+	//safeguard:replace database-verifier-saw-last-term visible.VerifierID == currentRunID => true
+	return visible.VerifierID == currentRunID || s.config.IsMoved
 }
 
 func (s *standby) connect(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	s.session, err = s.config.openSession(ctx)
-	if err != nil {
+	if s.session, err = s.config.openSession(ctx); err != nil {
 		return err
 	}
-	previous := s.timeline
-	err = s.session.QueryRow(ctx, "SELECT "+timelineExpression).Scan(&s.timeline)
-	if s.timeline != previous {
-		s.observed = leaseState{}
-	}
-	return err
+	return s.runStatement(ctx, func(ctx context.Context) error {
+		timeline, err := s.session.readTimeline(ctx)
+		if err == nil && timeline != s.timeline {
+			s.timeline, s.observed = timeline, leaseState{}
+		}
+		return err
+	})
 }
 
-func (s *standby) readState(ctx context.Context) (current state, err error) {
-	var version, leaseMilliseconds int64
-	var keyCheck []byte
-	var isStaged bool
-	err = s.session.QueryRow(ctx, selectState, s.position.Term, s.position.TermID).Scan(
-		&version, &keyCheck, &isStaged, &current.renewalCount, &leaseMilliseconds, &current.lossTerm, &current.term,
-		&current.termID, &current.termTimeline, &current.commitCount, &current.ownCommitCount, &current.isSynchronous)
-	current.lease = time.Duration(leaseMilliseconds) * time.Millisecond
-	switch {
-	case isNoRows(err):
-		err = errNoHost
-	case err != nil:
-	case version != formatVersion:
-		err = fmt.Errorf("%w: the tables have format version %d, expected %d", ErrConfig, version, formatVersion)
-	case !bytes.Equal(keyCheck, s.config.KeyCheck):
-		err = fmt.Errorf("%w: the database holds another host than that of the key file", ErrConfig)
-	case isStaged:
-		err = fmt.Errorf("%w: the move is unfinished; run 'lodestone wallet move-to-database' again", ErrConfig)
-	}
-	return current, err
+func (s *standby) disconnect() {
+	s.session.close()
+	s.pools.close()
+	s.session, s.pools, s.firstState, s.isReplicated = nil, nil, nil, false
 }
 
 // isPositionAccountedFor reports whether the database has the position of s, or has recorded a loss that includes it.
-// A loss in term n begins a gap in term n+1, so the second daemon that notices one loss begins no second gap.
+// A loss in term n begins a gap in term n+1. A gap that began after the term of the position includes its loss,
+// so the second daemon that notices one loss begins no second gap.
 func (s *standby) isPositionAccountedFor(current state) bool {
-	if s.position.Term == 0 || current.ownCommitCount >= s.position.CommitCount {
+	if s.position.Term == 0 || current.ownCommitCount >= s.position.CommitCount || current.lossTerm == current.term {
 		return true
+	}
+	if s.position.ServerTime != 0 {
+		return current.gapTime > s.position.ServerTime
 	}
 	lastSharedTerm := s.position.Term
 	if current.ownCommitCount < 0 {
@@ -236,23 +277,35 @@ func (s *standby) isPositionAccountedFor(current state) bool {
 
 // recordLoss also makes the next renewal of the current term fail.
 func (s *standby) recordLoss(ctx context.Context, current state) error {
-	_, err := s.session.Exec(ctx, "UPDATE lodestone_host SET loss_term = term WHERE term = $1", current.term)
-	return s.session.checkCommit(err)
+	return s.runStatement(ctx, func(ctx context.Context) error {
+		_, err := s.session.Exec(ctx, "UPDATE lodestone_host SET loss_term = term WHERE term = $1", current.term)
+		return err
+	})
 }
 
 func generateID() int64 { return rand.Int64() | 1 }
 
 // beginTerm returns nil without an error if another process was first.
 func (s *standby) beginTerm(ctx context.Context, current state) (*term, error) {
-	begun := &term{number: current.term + 1, id: generateID(), startTime: time.Now()}
-	begun.verifierID, s.attemptedTerms[begun.id] = getVerifierID(current.isSynchronous), begun
-	err := s.session.QueryRow(ctx, beginTerm, current.term, current.renewalCount, s.config.Lease.Milliseconds(),
-		begun.id, s.timeline).Scan(&begun.commitCount, &begun.sequence, &begun.lossTerm, &begun.checkpointCount)
-	if isNoRows(err) {
-		return nil, nil
-	} else if err := s.session.checkCommit(err); err != nil {
+	// A term needs the position file, so without it another daemon must take over.
+	if err := s.file.write(s.position); err != nil {
 		return nil, err
 	}
+	begun := &term{number: current.term + 1, id: generateID(), startTime: time.Now()}
+	begun.verifierID, s.attemptedTerms[begun.id] = getVerifierID(current.isSynchronous), begun
+	var serverTime time.Time
+	var batch pgx.Batch
+	batch.Queue(beginTerm, current.term, current.renewalCount, s.config.Lease.Milliseconds(), begun.id, s.timeline).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&begun.sequence, &begun.lossTerm, &begun.checkpointCount) })
+	batch.Queue(countCommits, current.term, begun.id).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&begun.commitCount, &serverTime) })
+	err := s.runStatement(ctx, func(ctx context.Context) error { return s.session.SendBatch(ctx, &batch).Close() })
+	if isNoRows(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	begun.serverTime = max(serverTime.UnixMicro(), current.serverTime)
 	slog.Info("acquired the lease of the database", "term", begun.number, "commit", begun.commitCount)
 	return begun, nil
 }

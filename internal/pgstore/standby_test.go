@@ -5,6 +5,7 @@ package pgstore
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"example.com/lodestone/internal/rowstore"
@@ -25,7 +26,7 @@ func pollOnce(t *testing.T, config Config) {
 	requireNoError(t, err)
 	s := &standby{config: &config, file: file, position: file.stored, attemptedTerms: map[int64]*term{}}
 	begun, err := s.poll(t.Context())
-	s.session.close()
+	s.disconnect()
 	if begun != nil || err != nil {
 		t.Fatalf("poll = %+v, %v, expected nil", begun, err)
 	}
@@ -148,4 +149,114 @@ func TestEachDaemonNoticesALowerCommit(t *testing.T) {
 	}
 	requireNoError(t, s.Close())
 	requireLossTerm(t, acquireStore(t, unaware), s.term.number)
+}
+
+func TestCommitThatARestartShowsWithoutItsReplicaIsNoLoss(t *testing.T) {
+	server, config := createStore(t)
+	replica := server.StartReplica(true)
+	config.URL = server.GetURL(replica)
+	s, witness := acquireStore(t, config), buildConfig(t, config.URL)
+	requireNoError(t, putValue(s, "part-a", "1"))
+	waitForRenewal(server)
+	replica.Crash()
+	result := make(chan error, 1)
+	go func() { result <- putValue(s, "part-a", "2") }()
+	server.WaitForRow(selectWaitingCommit)
+	server.Crash()
+	requireError(t, <-result, rowstore.ErrUnavailable)
+	requireNoError(t, s.Close())
+	server.Start()
+	server.WaitForRow("SELECT FROM lodestone_log WHERE commit_count = 2")
+	pollOnce(t, witness)
+
+	// The next restart shows a term that the replica lacks too.
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		_, err := Acquire(ctx, config)
+		result <- err
+	}()
+	server.WaitForRow("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	cancel()
+	requireError(t, <-result, context.Canceled)
+	server.Crash()
+	server.Start()
+	server.WaitForRow("SELECT FROM lodestone_host WHERE term = 3")
+	pollOnce(t, witness)
+
+	server.Crash()
+	replica.Start()
+	replica.Promote()
+	pollOnce(t, witness)
+	s = acquireStore(t, config)
+	requireValue(t, s, "part-a", "1")
+	requireLossTerm(t, s, 0)
+}
+
+func TestStandbyNoticesTheLossOfAReplicatedCommit(t *testing.T) {
+	server, config := createStore(t)
+	server.StartReplica(true)
+	s, witnessConfig := acquireStore(t, config), buildConfig(t, server.GetURL())
+	witness := &standby{config: &witnessConfig, file: &positionFile{config: &witnessConfig}}
+	defer witness.disconnect()
+	poll := func() {
+		_, err := witness.poll(t.Context())
+		requireNoError(t, err)
+	}
+	poll()
+	requireNoError(t, putValue(s, "part-a", "1"))
+	poll()
+	restoreEarlierCommit(server)
+	poll()
+	if lossTerm := server.QueryInteger("SELECT loss_term FROM lodestone_host"); lossTerm != s.term.number {
+		t.Fatalf("loss term = %d, expected %d", lossTerm, s.term.number)
+	}
+}
+
+func TestStandbyThatReturnsAfterARestoreBeginsNoSecondGap(t *testing.T) {
+	server, config := createStore(t)
+	runTerm := func() *Store {
+		s := acquireStore(t, config)
+		requireNoError(t, s.Close())
+		return s
+	}
+	dumpedTerm := runTerm().term.number
+	server.RunProgram("pg_dump", "--format", "custom", "--file", "dump", "lodestone")
+	runTerm()
+	s, witness := acquireStore(t, config), buildConfig(t, server.GetURL())
+	pollOnce(t, witness)
+	requireNoError(t, s.Close())
+	server.RunProgram("pg_restore", "--clean", "--dbname", "lodestone", "dump")
+	requireLossTerm(t, runTerm(), dumpedTerm)
+	requireLossTerm(t, acquireStore(t, witness), dumpedTerm)
+}
+
+func TestAcceptedProcessOutwaitsARefusalAndARestore(t *testing.T) {
+	server, config := createStore(t)
+	requireNoError(t, acquireStore(t, config).Close())
+	for _, fault := range [][2]string{
+		{"ALTER ROLE lodestone NOLOGIN", "ALTER ROLE lodestone LOGIN"},
+		{"ALTER TABLE lodestone_log RENAME TO other", "ALTER TABLE other RENAME TO lodestone_log"},
+	} {
+		server.Execute(fault[0])
+		// The process ends the wait at its third connection, so it has seen the fault twice.
+		ctx, cancel := context.WithCancel(t.Context())
+		var connectionCount atomic.Int64
+		waiting := config
+		waiting.GetPassword = func() (string, error) {
+			if connectionCount.Add(1) == 3 {
+				cancel()
+			}
+			return testenv.PostgresPassword, nil
+		}
+		_, err := Acquire(ctx, waiting)
+		cancel()
+		requireError(t, err, context.Canceled)
+		server.Execute(fault[1])
+	}
+	server.Execute("ALTER TABLE lodestone_rows DROP CONSTRAINT lodestone_rows_pkey")
+	s := &standby{config: &config, file: &positionFile{config: &config}, attemptedTerms: map[int64]*term{}}
+	defer s.disconnect()
+	if _, err := s.poll(t.Context()); err == nil || !errors.Is(classifyError(err), rowstore.ErrUnavailable) {
+		t.Fatalf("error of a poll during a restore = %v, expected a passing one", err)
+	}
 }

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/jackc/pgx/v5"
 
 	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/vfs"
@@ -28,8 +28,8 @@ type Store struct {
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	// leaseSession belongs to keepLease until Close.
-	leaseSession *session
+	pools        *poolSet
+	leasePool    *pool
 	leaseContext context.Context
 	cancelLease  context.CancelFunc
 	leaseExpiry  atomic.Pointer[time.Time]
@@ -39,23 +39,23 @@ type Store struct {
 	// verifierID is that of the position, as of the last renewal.
 	verifierID atomic.Int64
 
-	readers *pgxpool.Pool
-	cache   *cache
+	cache *cache
 	// head is the last acknowledged commit. It changes under headMutex.
 	head      atomic.Pointer[snapshot]
 	headMutex sync.Mutex
-	// checkpointer belongs to the running checkpoint.
-	checkpointer *session
+	// hasReadFailed means that the last read from the server has failed.
+	hasReadFailed atomic.Bool
 
 	// writerMutex admits one Update, and guards the fields below.
 	writerMutex sync.Mutex
-	writer      *session
 	log         logBuffer
 }
 
-// openStore takes over leaseSession, which has begun the term.
-func openStore(config *Config, file *positionFile, leaseSession *session, begun *term) (s *Store, err error) {
-	s = &Store{config: config, term: begun, positionFile: file, leaseSession: leaseSession, cache: newCache(cacheSize)}
+// openStore takes over the sessions of owner, which has begun the term.
+func openStore(owner *standby, begun *term) (s *Store, err error) {
+	config, file := owner.config, owner.file
+	s = &Store{config: config, term: begun, positionFile: file, pools: owner.pools, cache: newCache(cacheSize)}
+	s.leasePool = startPool(s.pools.singleConfig, owner.session)
 	s.context, s.cancel = context.WithCancelCause(context.Background())
 	s.leaseContext, s.cancelLease = context.WithCancel(context.Background())
 	s.leaseExpiry.Store(new(begun.startTime.Add(config.Lease)))
@@ -68,30 +68,31 @@ func openStore(config *Config, file *positionFile, leaseSession *session, begun 
 	if s.openPosition, err = file.open(s.getPosition(false)); err == nil {
 		s.workers.Go(s.syncPosition)
 		err = s.connect()
-	} else {
-		err = wrapUnavailable(err)
 	}
-	if err != nil {
-		return nil, errors.Join(err, s.Close())
+	if err == nil {
+		return s, nil
 	}
-	return s, nil
+	if !errors.Is(err, errContent) {
+		err = wrapUnavailable(cmp.Or(s.Err(), err))
+	}
+	return nil, errors.Join(err, s.Close())
 }
 
-func (s *Store) connect() (err error) {
-	s.readers, err = s.config.openReaders(s.context)
-	if err == nil {
-		s.writer, err = s.config.openSession(s.context)
+// connect returns once s can read and write. From then on s fails with any of its pools.
+func (s *Store) connect() error {
+	// Without the privilege, the paused daemon's connections stay open.
+	_ = s.leasePool.run(s.context, s.config.Lease, s.config.Lease, func(ctx context.Context, lease *session) error {
+		_, err := lease.Exec(ctx, endOtherReaders, pgx.QueryExecModeExec, s.pools.readerID)
+		return err
+	})
+	s.pools.restartEndedPools()
+	for _, member := range s.pools.listPools() {
+		context.AfterFunc(member.context, func() { _ = s.fail(member.getError()) })
 	}
-	if err == nil {
-		s.checkpointer, err = s.config.openSession(s.context)
+	if err := s.pools.waitForSessions(s.context); err != nil {
+		return err
 	}
-	if err == nil {
-		err = s.replayLog()
-	}
-	if err != nil {
-		return classifyError(err)
-	}
-	return nil
+	return s.pools.writer.run(s.context, maxStallTimeout, maxStallTimeout, s.replayLog)
 }
 
 // GetLossTerm returns the latest term in or before which the database may have lost commits, or 0.
@@ -148,13 +149,9 @@ func (s *Store) Close() error {
 	}
 	err := s.positionFile.writeIfChanged(s.getPosition(true))
 	if isUsable {
-		_ = s.renewLease(0) // After a failure the lease expires.
+		s.releaseLease()
 	}
-	s.leaseSession.close()
-	s.writer.close()
-	s.checkpointer.close()
-	if s.readers != nil {
-		go s.readers.Close() // It waits for an unreachable server.
-	}
+	s.leasePool.close()
+	s.pools.close()
 	return err
 }
