@@ -419,6 +419,7 @@ func TestMoveToDatabaseIsSafeToKill(t *testing.T) {
 	f.runCommand(cli.ExitUsage, "wallet", "balance", "--dir", h.directory)
 	requireNoError(t, os.Remove(filepath.Join(h.directory, "wallet.db")))
 	f.runCommand(cli.ExitUsage, h.buildMoveArguments()...) // It reports no damage.
+	f.runCommand(cli.ExitUsage, "wallet", "serve", "--listen", "127.0.0.1:0", "--dir", h.createStandbyDirectory())
 
 	passphrasePath := filepath.Join(t.TempDir(), "passphrase")
 	requireNoError(t, os.WriteFile(passphrasePath, []byte("new passphrase"), 0o600))

@@ -111,7 +111,11 @@ func createDirectory(ctx context.Context, config walletstore.Config, servers *fl
 // With options.Database it is a standby: it waits until it has the lease or ctx ends, also while the database is
 // unreachable. It may then return [ErrDatabaseConfig], or [ErrUnavailable] if it loses the lease at once.
 func OpenHost(ctx context.Context, directory string, options Options) (*Host, error) {
-	h, err := openHost(ctx, buildHostConfig(directory, options))
+	open := openHost
+	if options.Database != (DatabaseOptions{}) {
+		open = openHostAfterStandby
+	}
+	h, err := open(ctx, buildHostConfig(directory, options))
 	if err != nil {
 		return nil, fmt.Errorf("open host: %w", err)
 	}
@@ -154,10 +158,7 @@ func loadFleet(path string, expectedID fleet.ID) (*fleet.Fleet, error) {
 }
 
 func (h *Host) connect() error {
-	if err := h.adoptSharedFleet(); err != nil {
-		return err
-	}
-	servers, err := loadFleet(h.fleetPath, h.database.FleetID)
+	servers, err := h.loadInitialFleet()
 	if err != nil {
 		return err
 	}

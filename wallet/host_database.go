@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"example.com/lodestone/fleet"
-	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/pgstore"
 	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/textinput"
@@ -28,7 +26,8 @@ var (
 	// open it again.
 	ErrUnavailable = walletstore.ErrUnavailable
 	// ErrDatabaseConfig means that the URL, the password or the role is wrong, or that the database does not hold what
-	// the call expects. A retry does not help.
+	// the call expects. A retry does not help. Once a process has read its host, [OpenHost] waits instead while the
+	// server refuses it or lacks the tables.
 	ErrDatabaseConfig = pgstore.ErrConfig
 	// ErrInDatabase means that the directory's host has moved to PostgreSQL, so it needs [Options.Database].
 	ErrInDatabase = walletstore.ErrInDatabase
@@ -115,15 +114,6 @@ func (h *Host) readSharedFleet() (*fleet.Fleet, error) {
 		return nil, err
 	}
 	return fleet.Parse(text)
-}
-
-// adoptSharedFleet gives the directory the successions that another daemon has learned, so that no retired key returns.
-func (h *Host) adoptSharedFleet() error {
-	shared, err := h.readSharedFleet()
-	if shared == nil {
-		return err
-	}
-	return fleetwatch.StoreRestored(shared, filepath.Dir(h.fleetPath), "")
 }
 
 // shareFleet stores current for the other daemons of a host on PostgreSQL, if it has a new succession.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/testenv"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
@@ -139,4 +140,22 @@ func TestMoveLeavesNoTokenAndNoRestoreMarkInTheDirectory(t *testing.T) {
 		_, err = os.Stat(markPath)
 		requireError(t, err, os.ErrNotExist)
 	}
+}
+
+func TestStandbyChecksTheFleetFileAndKeepsTheLastValidOne(t *testing.T) {
+	directory, options := createDirectory(), buildDatabaseOptions(testenv.StartPostgres(t))
+	host := must(wallet.CreateHost(t.Context(), directory, localFleet.Description, options))
+	standbyDirectory := t.TempDir()
+	key := must(os.ReadFile(filepath.Join(directory, walletstore.HostKeyFileName)))
+	requireError(t, os.WriteFile(filepath.Join(standbyDirectory, walletstore.HostKeyFileName), key, 0o600), nil)
+	for _, parent := range []string{directory, standbyDirectory} {
+		requireError(t, os.WriteFile(filepath.Join(parent, walletstore.FleetFileName), []byte("["), 0o600), nil)
+	}
+	_, err := wallet.OpenHost(t.Context(), standbyDirectory, options)
+	requireError(t, err, fleet.ErrInvalid)
+	requireError(t, host.Close(), nil)
+	host, err = wallet.OpenHost(t.Context(), directory, options)
+	requireError(t, err, nil)
+	requireEqual(t, "fleet ID", host.Fleet().ID, localFleet.Description.ID)
+	requireError(t, host.Close(), nil)
 }

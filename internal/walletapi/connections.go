@@ -25,6 +25,8 @@ type connectionTable struct {
 	mutex sync.Mutex
 	idle  *simplelru.LRU[net.Conn, struct{}]
 	limit int
+	// unused has the connections that have sent no request yet. It is nil after closeUnusedConnections.
+	unused map[net.Conn]struct{}
 	// descriptorLimit is that of the process at the last updateDescriptorLimit.
 	descriptorLimit atomic.Int64
 }
@@ -34,7 +36,7 @@ type connectionKey struct{}
 func newConnectionTable(memoryLimit int64) *connectionTable {
 	limit := int(max(min(maxIdleConnections, memoryLimit/memoryPerIdleConnection), 1))
 	idle, _ := simplelru.NewLRU[net.Conn, struct{}](limit+1, nil) // The size is positive.
-	t := &connectionTable{idle: idle, limit: limit}
+	t := &connectionTable{idle: idle, limit: limit, unused: map[net.Conn]struct{}{}}
 	t.updateDescriptorLimit()
 	return t
 }
@@ -54,9 +56,36 @@ func (t *connectionTable) trackConnection(ctx context.Context, connection net.Co
 
 // observeState implements http.Server.ConnState.
 func (t *connectionTable) observeState(connection net.Conn, state http.ConnState) {
-	if state == http.StateClosed {
-		t.removeIdleConnection(connection)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case state == http.StateNew && t.unused == nil:
+		closeSocket(connection)
+	case state == http.StateNew:
+		t.unused[connection] = struct{}{}
+	default:
+		delete(t.unused, connection)
 	}
+	if state == http.StateClosed {
+		t.idle.Remove(connection)
+	}
+}
+
+// closeUnusedConnections precedes http.Server.Shutdown, which would wait 5 s for them, and serve none of their requests.
+func (t *connectionTable) closeUnusedConnections() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for connection := range t.unused {
+		closeSocket(connection)
+	}
+	t.unused = nil
+}
+
+func closeSocket(connection net.Conn) {
+	if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+		connection = encrypted.NetConn() // Closing the TLS layer could wait for the peer.
+	}
+	_ = connection.Close()
 }
 
 // protectConnection keeps the connection of the request with ctx open until release.
@@ -72,10 +101,7 @@ func (t *connectionTable) addIdleConnection(connection net.Conn) {
 	t.idle.Add(connection, struct{}{})
 	for limit := max(min(t.limit, t.getDescriptorLimit()/4), 1); t.idle.Len() > limit; {
 		oldest, _, _ := t.idle.RemoveOldest()
-		if encrypted, isTLS := oldest.(*tls.Conn); isTLS {
-			oldest = encrypted.NetConn() // Closing the TLS layer could wait for the peer.
-		}
-		_ = oldest.Close()
+		closeSocket(oldest)
 	}
 }
 

@@ -30,19 +30,21 @@ type Failover struct {
 	Options Options
 }
 
-// Serve answers requests on listener until ctx ends, or until an error that does not wrap wallet.ErrUnavailable.
-// It closes listener.
+// Serve answers requests on listener until ctx ends, or until an error that a further term would not
+// correct. It closes listener.
 func (f Failover) Serve(ctx context.Context, listener net.Listener) error {
 	shared := shareListener(listener)
 	defer shared.close()
+	// While its requests finish, a stopping daemon refuses connections, so that their clients try the other one.
+	defer context.AfterFunc(ctx, shared.close)()
 	// The host does not wait for the connections of the standby to close.
 	var standbys sync.WaitGroup
 	defer standbys.Wait()
-	for {
+	for hasServed := false; ; hasServed = true {
 		standbyContext, stopStandby := context.WithCancel(ctx)
 		standbyListener := shared.lend()
 		standbys.Go(func() { f.serveStandby(standbyContext, standbyListener) })
-		host, err := f.waitForHost(ctx)
+		host, err := f.waitForHost(ctx, hasServed)
 		stopStandby()
 		<-standbyListener.closed
 		if err == nil {
@@ -58,10 +60,12 @@ func (f Failover) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (f Failover) waitForHost(ctx context.Context) (*wallet.Host, error) {
+// waitForHost repeats a failure that may pass. After a term, all files have been valid, so most failures may.
+func (f Failover) waitForHost(ctx context.Context, hasServed bool) (*wallet.Host, error) {
 	for {
 		host, err := f.OpenHost(ctx)
-		if !errors.Is(err, wallet.ErrUnavailable) || ctx.Err() != nil {
+		isPermanent := !hasServed || errors.Is(err, wallet.ErrDatabaseConfig) || errors.Is(err, wallet.ErrCorrupt)
+		if err == nil || isPermanent && !errors.Is(err, wallet.ErrUnavailable) || ctx.Err() != nil {
 			return host, err
 		}
 		f.Options.Logger.Warn("the host did not open, and will be opened again", "error", err)

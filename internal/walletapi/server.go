@@ -137,6 +137,7 @@ func (s *service) run(ctx context.Context, listener net.Listener, routes []route
 		defer time.AfterFunc(workTimeout, abortWork).Stop()
 		shutdownContext, cancel := context.WithTimeout(context.Background(), closeTimeout)
 		defer cancel()
+		s.connections.closeUnusedConnections()
 		for _, server := range servers {
 			if server.Shutdown(shutdownContext) != nil {
 				err = errors.Join(err, server.Close())

@@ -1,15 +1,17 @@
 package walletapi
 
 import (
+	"errors"
 	"net"
 	"sync"
 )
 
 // sharedListener keeps a socket open while successive servers accept from it, so that no connection is refused.
 type sharedListener struct {
-	listener net.Listener
-	results  chan acceptResult
-	closed   chan struct{}
+	listener  net.Listener
+	results   chan acceptResult
+	closed    chan struct{}
+	closeOnce sync.Once
 }
 
 type acceptResult struct {
@@ -18,7 +20,7 @@ type acceptResult struct {
 }
 
 func shareListener(listener net.Listener) *sharedListener {
-	s := &sharedListener{listener, make(chan acceptResult), make(chan struct{})}
+	s := &sharedListener{listener: listener, results: make(chan acceptResult), closed: make(chan struct{})}
 	go s.acceptConnections()
 	return s
 }
@@ -26,6 +28,9 @@ func shareListener(listener net.Listener) *sharedListener {
 func (s *sharedListener) acceptConnections() {
 	for {
 		connection, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) && s.isClosed() {
+			return // Each server ends by its own shutdown.
+		}
 		select {
 		case s.results <- acceptResult{connection, err}:
 		case <-s.closed:
@@ -38,8 +43,19 @@ func (s *sharedListener) acceptConnections() {
 }
 
 func (s *sharedListener) close() {
-	close(s.closed)
-	_ = s.listener.Close() // The daemon is exiting.
+	s.closeOnce.Do(func() {
+		close(s.closed)
+		_ = s.listener.Close() // The daemon is exiting.
+	})
+}
+
+func (s *sharedListener) isClosed() bool {
+	select {
+	case <-s.closed:
+		return true
+	default:
+		return false
+	}
 }
 
 // lend returns a listener whose Close leaves the socket open.

@@ -3,6 +3,7 @@ package walletstore
 import (
 	"context"
 
+	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/vfs"
 )
 
@@ -21,6 +22,9 @@ func OpenHostKey(ctx context.Context, config Config) (*HostKey, error) {
 
 // SetPassphrase is [Database.SetPassphrase].
 func (k *HostKey) SetPassphrase(passphrase string) error { return k.database.SetPassphrase(passphrase) }
+
+// GetFleetID returns that of the host's fleet.
+func (k *HostKey) GetFleetID() fleet.ID { return k.database.FleetID }
 
 // Close releases the directory.
 func (k *HostKey) Close() error { return k.database.lock.Close() }

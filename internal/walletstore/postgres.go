@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
+	"strings"
 
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/pgstore"
 	"example.com/lodestone/internal/rowstore"
+	"example.com/lodestone/internal/vfs"
 )
 
 // PositionFileName is the position file of package pgstore. It also marks the directory of a host on PostgreSQL.
@@ -195,5 +198,14 @@ func (t transaction) prefetchWallets(start, end walletNumber) {
 	_ = t.rows.RunInParallel(int(end-start), queryCount, func(rows rowstore.Rows, index int) error {
 		rows.Get(buildTablePrefix(start+walletNumber(index), tableHeader))
 		return nil
+	})
+}
+
+// HasOnlyKeyFiles reports whether directory has no trace of a host's data, in a file or on PostgreSQL.
+func HasOnlyKeyFiles(directory string) bool {
+	names, err := vfs.OS.List(directory)
+	return err == nil && !slices.ContainsFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, "wallet.") && name != lockFileName ||
+			strings.HasPrefix(name, TokenFileName) || name == PositionFileName
 	})
 }

@@ -41,7 +41,7 @@ func readDatabaseFlags(command *cobra.Command) (options wallet.DatabaseOptions, 
 		if flags.Changed(databasePasswordFileFlag) || flags.Changed(databaseLeaseFlag) {
 			return options, buildUsageError("--%s is required with the other database flags", databaseFlag)
 		}
-		return options, nil
+		return options, checkNotStandby(command)
 	}
 	options.URL, options.PasswordFile = getString(command, databaseFlag), getString(command, databasePasswordFileFlag)
 	options.Password = os.Getenv(databasePasswordVariable)
@@ -60,6 +60,16 @@ func readDatabaseFlags(command *cobra.Command) (options wallet.DatabaseOptions, 
 			databaseFlag, walletstore.HostKeyFileName, walletstore.FleetFileName)
 	}
 	return options, nil
+}
+
+// checkNotStandby refuses a directory with only the files that an operator copies for a standby.
+func checkNotStandby(command *cobra.Command) error {
+	directory, _ := getDirectory(command) // The command reports that error.
+	if !isHost(command) || !walletstore.HasOnlyKeyFiles(directory) {
+		return nil
+	}
+	return buildUsageError("%s has a host's key, and no data; for a standby, pass --%s; "+
+		"if the data is lost, restore a backup or that key into a new directory", directory, databaseFlag)
 }
 
 func newMoveToDatabaseCommand() *cobra.Command {
