@@ -33,20 +33,28 @@ groups:
         # Probes and scrapes always succeed, and would hide the failures of a host with few payments.
         expr: >-
           sum by (host) (rate(lodestone_wallet_requests_total{route=~".*/v1/(send|receive|cancel|transfer)",
-          code=~"no_quorum|timeout|busy|result_unavailable|internal|storage_failed"}[5m]))
+          code=~"no_quorum|timeout|busy|result_unavailable|transfer_unfinished|internal|storage_failed|data_damaged"}[5m]))
           / sum by (host) (rate(lodestone_wallet_requests_total{route=~".*/v1/(send|receive|cancel|transfer)",
           code!="unavailable"}[5m])) > 0.05
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $value | humanizePercentage }} of the payments of the host {{ $labels.host }} fail"}
+      - alert: LodestoneHostReadsFailing
+        # A standby gives that answer too, so only a daemon that has served throughout counts.
+        expr: >-
+          sum by (host, instance) (rate(lodestone_wallet_requests_total{route=~".+", code=~"unavailable"}[5m])) > 0
+          and on (host, instance) min_over_time(lodestone_wallet_ready[6m]) == 1
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} holds the lease, but its reads of the database fail"}
       - alert: LodestoneHostSlow
         # The quantile is exact at this threshold, because a bucket ends there.
         expr: >-
           histogram_quantile(0.99, sum by (host, le)
-          (rate(lodestone_wallet_request_duration_seconds_bucket{route=~".*/v1/receive"}[5m]))) > 2.048
+          (rate(lodestone_wallet_request_duration_seconds_bucket{route=~".*/v1/(receive|transfer)"}[5m]))) > 2.048
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "Over 1% of the receives of the host {{ $labels.host }} take more than 2 s"}
+        annotations: {summary: "Over 1% of the receives and transfers of the host {{ $labels.host }} take more than 2 s"}
       - alert: LodestoneHostRepairStalled
         expr: lodestone_wallet_suspect_coins > 0 and delta(lodestone_wallet_suspect_coins[15m]) >= 0
         for: 1h

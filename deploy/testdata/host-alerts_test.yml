@@ -13,7 +13,8 @@ tests:
       - {series: 'lodestone_wallet_tokens_suspended{host="main", instance="a"}', values: 0x90}
       - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/send", code="ok"}', values: 0+100x90}
       - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/send", code="busy"}', values: 0+2x90}
-      - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/send", code="unavailable"}', values: 0+100x90}
+      - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/send", code="unavailable"}', values: 0x80 100+100x9}
+      - {series: 'lodestone_wallet_requests_total{host="main", instance="b", route="/wallets/{wallet}/v1/send", code="unavailable"}', values: 0+100x80 8000x9}
       - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/receive", code="spent"}', values: 0+100x90}
       - {series: 'lodestone_wallet_request_duration_seconds_bucket{host="main", instance="a", route="/v1/receive", le="2.048"}', values: 0+995x90}
       - {series: 'lodestone_wallet_request_duration_seconds_bucket{host="main", instance="a", route="/v1/receive", le="4.096"}', values: 0+1000x90}
@@ -102,6 +103,25 @@ tests:
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="LodestoneHostRequestsFailing"}', value: 1}
+  - name: transfers do not finish
+    interval: 1m
+    input_series:
+      - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/transfer", code="transfer_unfinished"}', values: 0+9x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="LodestoneHostRequestsFailing"}', value: 1}
+  - name: the ready daemon cannot read
+    interval: 1m
+    input_series:
+      - {series: 'lodestone_wallet_ready{host="main", instance="a"}', values: 1x30}
+      - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/send", code="unavailable"}', values: 0+9x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="LodestoneHostReadsFailing"}', value: 1}
   - name: 2% of the receives are slow
     interval: 1m
     input_series:
