@@ -125,3 +125,16 @@ func (h *Host) resumeClosedAccount(ctx context.Context, closed *Wallet) error {
 	}
 	return err
 }
+
+// settleClosedReceive settles the receives of the closed account w, if one with key is unsettled.
+func (w *Wallet) settleClosedReceive(ctx context.Context, key string) error {
+	records, err := w.store.ListOperationsByKey(key)
+	if err != nil || !slices.ContainsFunc(records, (*operation.Record).IsUnsettled) {
+		return err
+	}
+	payout, err := w.host.loadPayoutWallet(w)
+	if err == nil {
+		_, err = payout.settleReceives(ctx)
+	}
+	return err
+}

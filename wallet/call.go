@@ -65,7 +65,16 @@ func (c *call) runRequest(ctx context.Context, request operation.Request, deferr
 		}
 		return prepare(ctx, started)
 	}
-	return c.run(ctx, func(wake func()) *operation.Call { return c.wallet.operations.Start(request, wake) })
+	start := func(wake func()) *operation.Call { return c.wallet.operations.Start(request, wake) }
+	result, err := c.run(ctx, start)
+	if request.IsAllOrNothing && errors.Is(err, ErrAccountClosed) && c.wallet.isClosedAccount() {
+		// The request may repeat a receive that has saved its coins, and that the ended client cannot settle.
+		if err := c.wallet.settleClosedReceive(ctx, request.Key); err != nil {
+			return operation.Result{}, err
+		}
+		return c.run(ctx, start)
+	}
+	return result, err
 }
 
 // run steps the result of start to its end, within ctx as the package comment describes.

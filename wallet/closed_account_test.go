@@ -66,6 +66,17 @@ func TestRunningHostFinishesTheReceiveOfAClosedAccount(t *testing.T) {
 	requireEqual(t, "change", must(shop.Receive(t.Context(), request)).Change.Amount, 1)
 }
 
+func TestClosedAccountRepeatsASavedReceiveBeforeItsSettlement(t *testing.T) {
+	host, request := openHostWithPendingChange(t, true)
+	requireError(t, must(host.ClosedAccount("shop")).AwaitIntents(), nil)
+	shop := must(host.WalletForRepeat("shop", "order"))
+	stored := must(shop.OperationByKey("order"))
+	requireEqual(t, "saved coins and IsUnsettled", fmt.Sprint(stored.Saved, stored.IsUnsettled), "2 true")
+	result, err := shop.Receive(t.Context(), request)
+	requireError(t, err, nil)
+	requireEqual(t, "change", result.Change.Amount, 1)
+}
+
 func TestLateConfirmationOfAMoveIncludesTheClosedAccounts(t *testing.T) {
 	directory := createDirectory()
 	host := createTestHost(t, directory)

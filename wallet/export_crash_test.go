@@ -4,8 +4,10 @@ import (
 	"context"
 	"path/filepath"
 	"reflect"
+	"time"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/operation"
 	"example.com/lodestone/internal/rowstore"
 	"example.com/lodestone/internal/vfs"
@@ -65,4 +67,11 @@ func (w *Wallet) IsClosureQueued() bool { return w.store.IsAccountClosed() }
 func (w *Wallet) DeliverSend(ctx context.Context, id OperationID) error {
 	_, _, err := w.deliverSend(ctx, uint64(id))
 	return err
+}
+
+// AwaitIntents drives the pending transfers of w to their outcomes, and settles no receive.
+func (w *Wallet) AwaitIntents() error {
+	ended := make(chan error, 1)
+	w.client.Await(w.client.ListIntentVersions(), time.Minute, func(_ []client.TransferResult, err error) { ended <- err })
+	return w.syncAfter(<-ended)
 }

@@ -87,7 +87,7 @@ type TransferResult struct {
 	cause      string
 	// replacementErr is why the call did not replace LostIDs, or nil.
 	replacementErr error
-	// isAccountClosed means that nothing will finish the pending coins.
+	// isAccountClosed means that no repeat drives the pending coins.
 	isAccountClosed bool
 	// invalidMintCount is the value of the invalid coins that were to be minted.
 	invalidMintCount int

@@ -17,4 +17,4 @@ Two things stay separate. The host's rotation and acknowledgement skip closed ac
 **Cost.** A closure reads the account's history once. A restored host also searches for the closed accounts' coins. Coins that fractured in a closed account under v0.5.0 wait for the next audit or request.
 
 **Tests.** `TestRunningHostRepairsWatchesAndCountsAClosedAccount`, `TestRunningHostFinishesTheReceiveOfAClosedAccount`, `TestClosureAwaitsTheChangeOfATransfer`, `TestLateConfirmationOfAMoveIncludesTheClosedAccounts`.
-`TestClosedAccountStaysClosedAndPaysOutItsCoins` now expects the closed accounts in the sums.
+`TestClosedAccountStaysClosedAndPaysOutItsCoins` and `TestHostAndBackupOfEarlierReleasesOpenWhole` now expect the closed accounts in the sums. The script `closed-account-repeat-never-ends` now expects the saved coins instead of `account_closed`; `TestClosedAccountRepeatsASavedReceiveBeforeItsSettlement` covers a repeat that comes before the change is stored.
