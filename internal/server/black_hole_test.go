@@ -23,6 +23,20 @@ func TestRepairUsesTCPOnAPathThatDropsLargeDatagrams(t *testing.T) {
 	}
 }
 
+// The outage raises the part's timeout to its maximum, at which three datagrams outlast the part.
+func TestRepairUsesTCPInTimeAfterAnOutageOfIt(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 9, 50*time.Millisecond)
+	w := f.openFracturedWallet(8, 1<<repairTarget)
+	w.mtu, w.isStreamRefused = 400, true
+	w.Start()
+	if f.runFor(90 * time.Second); w.oversizedCount == 0 || f.countMissingNumbers(f.size.All()) != 8 {
+		t.Fatalf("%d datagrams were dropped and %d coins are fractured, expected some and 8", w.oversizedCount, f.countMissingNumbers(f.size.All()))
+	}
+	w.isStreamRefused = false
+	f.waitUntil("every coin is healed", 35*time.Second, func() bool { return f.countMissingNumbers(f.size.All()) == 0 })
+}
+
 func TestTransferAndCheckUseTCPOnAPathThatDropsLargeDatagrams(t *testing.T) {
 	t.Parallel()
 	ids := []coin.ID{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17}

@@ -64,6 +64,9 @@ func (t *testTimer) Stop() bool {
 
 // testWallet is the Driver of one Client, and keeps its log.
 type testWallet struct {
+	// isStreamRefused drops what the wallet sends over TCP.
+	isStreamRefused bool
+
 	*client.Client
 	fleet   *walletFleet
 	id      uint32
@@ -188,7 +191,7 @@ func (w *testWallet) Send(server coin.ServerIndex, packet []byte, useStream bool
 	if w.onSend != nil {
 		w.onSend(packet)
 	}
-	if !w.isOffline && (useStream || !w.dropOversized(packet)) {
+	if !w.isOffline && (useStream && !w.isStreamRefused || !useStream && !w.dropOversized(packet)) {
 		w.carryPacket(server, len(packet), func() { w.deliverPacket(server, packet, useStream) })
 	}
 }

@@ -22,6 +22,8 @@ const (
 	lossesPerDoubling, maxLossCount = 3, 5 * lossesPerDoubling
 	// The timeout after maxTimeoutCount others in a row moves a part to another relay.
 	maxTimeoutCount = 3
+	// maxPartAge is how long after its first request, or its first tickets, a part accepts a reply.
+	maxPartAge = ticket.TTL - time.Second
 	// maxUnmonitoredWait bounds the announced wait where nothing else would reveal a loss: at a relay outside
 	// run.monitoredRelays, and over TCP, where the relay repeats nothing and a closed connection loses the results
 	// of many parts. The bound grows to half of the part's age.
@@ -141,6 +143,10 @@ func (p *part) handleTimeout() {
 		t.lossCount = max(t.lossCount, p.lossCount)
 	}
 	p.timeoutCount++
+	// The last request, which uses TCP, must be answered within maxPartAge.
+	if !p.hasReply && e.Now()-p.request.SentAt+p.computeTimeout(p.lossCount) > maxPartAge-time.Second {
+		p.timeoutCount = max(p.timeoutCount, maxTimeoutCount)
+	}
 	if p.timeoutCount > maxTimeoutCount {
 		t.silentRelayCount = min(t.silentRelayCount+1, timeoutsBeforeProbe)
 		t.scheduler.holdings.HandleRelayTimeout(p.relay)
@@ -157,7 +163,7 @@ func (p *part) handleTimeout() {
 func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 	e := p.run.rpc.Engine
 	// New tickets do not extend the deadline, or a relay could delay p without end.
-	if reply.Status != wire.StatusOK || e.Now()-max(p.request.SentAt, p.ticketedAt) > ticket.TTL-time.Second {
+	if reply.Status != wire.StatusOK || e.Now()-max(p.request.SentAt, p.ticketedAt) > maxPartAge {
 		p.run.keepRelays(e.Size.All().Without(p.relay))
 		return
 	}
