@@ -22,7 +22,7 @@ const (
 	entryHasTag
 	entryIsFenced
 	// entryHasDetails selects the detail flags, the vote's round and the lock's. Without it, the coin permits
-	// any tag, has no lock and has not rejoined, and entryHasTag means a vote of the current round with its AN.
+	// any tag, has no lock, has not rejoined and is not refuted, and entryHasTag means a vote of the current round with its AN.
 	entryHasDetails
 	// coinEntryLimit is above the flags byte of every coin entry.
 	coinEntryLimit
@@ -44,6 +44,8 @@ const (
 	detailIsRejoined
 	detailPermitsNone
 	detailPermitsOne
+	// detailIsRefuted needs no format version: a release that ignores it reads the same state without the mark.
+	detailIsRefuted
 )
 
 const (
@@ -106,7 +108,7 @@ func appendCoinEntry(buffer []byte, id coin.ID, previous, state *replica.State) 
 }
 
 func needsDetails(state *replica.State) bool {
-	return state.Permit != quorum.PermitAny || state.HasLock || state.Rejoined ||
+	return state.Permit != quorum.PermitAny || state.HasLock || state.Rejoined || state.IsRefuted ||
 		state.HasVote && (!state.HasVoteNumber || state.VoteRound != state.Round)
 }
 
@@ -114,7 +116,7 @@ func appendDetails(buffer []byte, state *replica.State) []byte {
 	flags := detailHasVote*encodeBool(state.HasVote) | detailHasVoteNumber*encodeBool(state.HasVoteNumber) |
 		detailHasLock*encodeBool(state.HasLock) | detailIsRejoined*encodeBool(state.Rejoined) |
 		detailPermitsNone*encodeBool(state.Permit == quorum.PermitNone) |
-		detailPermitsOne*encodeBool(state.Permit == quorum.PermitOne)
+		detailPermitsOne*encodeBool(state.Permit == quorum.PermitOne) | detailIsRefuted*encodeBool(state.IsRefuted)
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, flags), uint32(state.VoteRound))
 	return binary.LittleEndian.AppendUint32(buffer, uint32(state.LockRound))
 }
@@ -124,6 +126,7 @@ func (v *voting) parseDetails(details []byte) {
 	flags := details[0]
 	v.hasVote, v.hasVoteNumber = flags&detailHasVote != 0, flags&detailHasVoteNumber != 0
 	v.hasLock, v.isRejoined = flags&detailHasLock != 0, flags&detailIsRejoined != 0
+	v.isRefuted = flags&detailIsRefuted != 0
 	v.voteRound = quorum.Round(binary.LittleEndian.Uint32(details[1:]))
 	v.lockRound = quorum.Round(binary.LittleEndian.Uint32(details[5:]))
 	switch {

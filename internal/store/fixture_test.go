@@ -82,7 +82,7 @@ func mutateState(state replica.State, random *rand.Rand) replica.State {
 		fillVote(&next, random)
 	}
 	next.Fenced = random.IntN(4) == 0
-	next.Rejoined = next.Fenced && random.IntN(2) == 0
+	next.Rejoined, next.IsRefuted = next.Fenced && random.IntN(2) == 0, random.IntN(8) == 0
 	return next
 }
 

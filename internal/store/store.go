@@ -175,7 +175,7 @@ func (s *Store) extendBuffer(extended []byte) {
 }
 
 // GetSummary returns part of what Get returns, with fewer cache misses. isIdle
-// means that the coin has no vote, is in round 0 and is not fenced.
+// means that the coin has no vote, is in round 0, and is neither fenced nor refuted.
 func (s *Store) GetSummary(id coin.ID) (generation coin.Generation, hasNumber, isIdle bool) {
 	owner := s.table.findSegment(id)
 	if owner == nil {

@@ -16,29 +16,31 @@ const minVotingSlotCount = 8
 type voting struct {
 	id                              coin.ID
 	round, voteRound, lockRound     quorum.Round
-	isUsed, isRejoined              bool
+	isUsed, isRejoined, isRefuted   bool
 	hasVote, hasVoteNumber, hasLock bool
 	permit                          quorum.Permit
 	tag                             coin.Tag
 	number                          coin.AuthenticityNumber
-	_                               [2]byte
+	_                               [1]byte
 }
 
 // hasVoting reports whether state needs a voting.
 func hasVoting(state *replica.State) bool {
-	return state.HasVote || state.Round != 0 || state.Permit != quorum.PermitAny || state.Rejoined
+	return state.HasVote || state.Round != 0 || state.Permit != quorum.PermitAny || state.Rejoined || state.IsRefuted
 }
 
 func (v *voting) copyFrom(state *replica.State) {
 	v.round, v.voteRound, v.lockRound, v.permit = state.Round, state.VoteRound, state.LockRound, state.Permit
 	v.hasVote, v.hasLock, v.isRejoined, v.tag = state.HasVote, state.HasLock, state.Rejoined, state.Vote
 	v.number, v.hasVoteNumber = state.GetVoteNumber()
+	v.isRefuted = state.IsRefuted
 }
 
 // copyTo fills the voting fields of state, which are zero.
 func (v *voting) copyTo(state *replica.State) {
 	state.Round, state.VoteRound, state.LockRound, state.Permit = v.round, v.voteRound, v.lockRound, v.permit
 	state.HasVote, state.HasLock, state.Rejoined, state.Vote = v.hasVote, v.hasLock, v.isRejoined, v.tag
+	state.IsRefuted = v.isRefuted
 	if v.hasVoteNumber {
 		state.SetVoteNumber(v.number)
 	}

@@ -164,7 +164,8 @@ func (c *codec) codeRecord(record *quorum.Record) {
 
 func (c *codec) codeReport(r *quorum.Report) {
 	hasRounds := r.Round|r.VoteRound|r.LockRound != 0 || r.Permit != quorum.PermitAny
-	c.codeFlags(&r.HasVote, &r.HasNumber, &r.Fenced, &hasRounds, &r.HasVoteNumber, &r.HasLock, &r.Rejoined)
+	c.codeFlags(&r.HasVote, &r.HasNumber, &r.Fenced, &hasRounds, &r.HasVoteNumber, &r.HasLock, &r.Rejoined,
+		&r.IsRefuted)
 	c.require(r.HasVote || !r.HasVoteNumber && !r.HasLock)
 	c.codeRecord(&r.Record)
 	if hasRounds {

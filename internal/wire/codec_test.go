@@ -35,7 +35,7 @@ var (
 	exampleReports = []quorum.Report{
 		{}, {Record: exampleRecord, HasNumber: true}, {Record: exampleRecord, Round: 4, Vote: coin.Tag{5, 23: 2}, HasVote: true, Fenced: true},
 		{Round: 4, VoteRound: 3, LockRound: 2, Permit: quorum.PermitNone, Vote: coin.Tag{5}, HasVote: true, HasVoteNumber: true, HasLock: true},
-		{Round: 1, Permit: quorum.PermitOne, Vote: coin.Tag{6}, Fenced: true, Rejoined: true},
+		{Round: 1, Permit: quorum.PermitOne, Vote: coin.Tag{6}, Fenced: true, Rejoined: true, IsRefuted: true},
 	}
 	exampleResults  = []replica.Result{replica.ResultPass, replica.ResultOlder, replica.ResultPass, replica.ResultIssuerTimeout}
 	examplePath     = coin.Path{{1}, {2}, {3}, {4}, {5}}

@@ -28,7 +28,7 @@ The rule can only add a recovery, so it discards no last holder.
 The first patch used the data directory's inode and birth time, which a block-level clone keeps, and made every server recover at the upgrade.
 A witness without directories is now converted if it is in the default runtime directory, whose name covers the data directory's path, and its change time equals its modification time.
 
-## Clones of memory images have no fix
+## Clones of memory images have no complete fix
 
 Take two copies X and Y of a running fleet, and put two disks of Y into X. If X is production, their records must go. If Y is production, and X was resumed from
 images of it, they are the last holders of saved records. Every disk, witness and memory is the same in both cases, so a rule that discards them in the first loses coins in the second.
@@ -43,9 +43,10 @@ images of it, they are the last holders of saved records. Every disk, witness an
 New messages and formats do not change this, since a memory image copies them too. Nor do [operator keys](../operator-keys.md), which sign nothing between two payments.
 What is left is to wait instead of choosing:
 
-- **With 7 or more cloned disks, waiting breaks a promise.** If production was idle, they look like the 7 holders that a record keeps within the rollback bound, and that record must be adopted.
+- **With 7 or more cloned disks that arrive during an outage, waiting breaks a promise.** If production was idle, they look like the 7 holders that a record keeps within the rollback bound, and that record must be adopted.
 - **With 2 to 6, the servers wait.** Only the rule for more than 6 rollbacks adopted their records, and it now needs `server adopt`. The coin stays fenced in both histories, which the operators can tell apart.
-  The cost is that a rollback which leaves 2 to 6 holders no longer heals by itself. A stored mark for each conflict that a server has seen would keep that, but misses disks that arrive during the outage.
+  The cost is that a rollback which leaves 2 to 6 holders no longer heals by itself. 
+- **With 7 to 12 that recover beside a serving fleet, the servers wait too,** by [a stored mark](refuted-disks-take-coins.md).
 
 Operators can break the symmetry: rebooting the clone's servers before the rehearsal gives them incarnations that production lacks, so its disks are foreign.
 

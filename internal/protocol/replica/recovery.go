@@ -19,10 +19,21 @@ func (s *State) CatchUp(t *quorum.Thresholds, peerReports []quorum.Report, isDis
 	//safeguard:false discarded-vote-keeps-an stored.IsVoteFor(s.Record)
 	if s.Record == stored.Record {
 		s.HasNumber, s.Number = stored.HasNumber, stored.Number
+		s.updateRefutation(t, peerReports)
 	} else if stored.IsVoteFor(s.Record) {
 		//safeguard:replace catch-up-takes-no-absent-an stored.GetVoteNumber() => stored.voteNumber, true
 		s.Number, s.HasNumber = stored.GetVoteNumber()
 	}
+}
+
+// updateRefutation marks the record of s if a Cover of attestations refutes it, which none does for a decided record.
+// The record must predate peerReports. Only a majority of holders clears the mark: after a power loss, no peer
+// attests anything.
+func (s *State) updateRefutation(t *quorum.Thresholds, peerReports []quorum.Report) {
+	refutingCount := quorum.Count(peerReports, func(r *quorum.Report) bool { return !r.Fenced && r.Refutes(s.Record) })
+	holderCount := 1 + quorum.Count(peerReports, func(r *quorum.Report) bool { return r.Record == s.Record })
+	//safeguard:replace refutation-outlasts-power-loss s.IsRefuted && => false &&
+	s.IsRefuted = refutingCount >= t.Cover.Unfenced || s.IsRefuted && holderCount < t.NumberQuorum
 }
 
 // HasChangedAfter reports whether s holds a record or a vote of a generation after generation.

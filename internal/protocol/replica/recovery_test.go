@@ -123,3 +123,27 @@ func TestDiscardedVoteKeepsItsNumberOnlyForItsRecord(t *testing.T) {
 		checkState(t, "discarded disk", state, expected)
 	}
 }
+
+func TestCatchUpMarksARefutedRecordUntilAMajorityHoldsIt(t *testing.T) {
+	older, newer := makePassing(firstRecord), makePassing(secondRecord)
+	refuted := newer
+	refuted.IsRefuted = true
+	for name, test := range map[string]struct {
+		stored   State
+		reports  [][]quorum.Report
+		expected bool
+	}{
+		"13 refute":      {newer, [][]quorum.Report{older.repeatReport(13)}, true},
+		"12 refute":      {newer, [][]quorum.Report{older.repeatReport(12), older.withFence().repeatReport(12)}, false},
+		"13 have voted":  {newer, [][]quorum.Report{older.withVote(secondRecord).repeatReport(13)}, false},
+		"adopted record": {older, [][]quorum.Report{older.repeatReport(13), newer.repeatReport(7)}, false},
+		"12 holders":     {refuted, [][]quorum.Report{older.withFence().repeatReport(13), newer.repeatReport(11)}, true},
+		"13 holders":     {refuted, [][]quorum.Report{older.repeatReport(12), newer.withFence().repeatReport(12)}, false},
+	} {
+		state := test.stored
+		state.CatchUp(thresholds, slices.Concat(test.reports...), false)
+		if state.Record != secondRecord || state.IsRefuted != test.expected {
+			t.Errorf("%s: the state is %+v, expected the second record with IsRefuted = %t", name, state, test.expected)
+		}
+	}
+}

@@ -50,7 +50,8 @@ func (s *State) decide(t *quorum.Thresholds, e *Evidence) {
 
 // canAdopt reports whether HolderCount reports hold record, and AdoptionCount hold it or voted for it.
 //
-// Disks from a copy of the fleet can show that too. So a server that is not fenced counts only servers that can vote,
+// Disks from a copy of the fleet can show that too. So a server whose record was refuted does not count toward
+// AdoptionCount. And a server that is not fenced counts only servers that can vote,
 // and skips a record that a Cover of attestations refutes. Each of the awaitedCount missing reports counts as refuting.
 // Rejoined holders must count, since their fences may clear only once the servers behind them have joined their round.
 func (s *State) canAdopt(t *quorum.Thresholds, reports []quorum.Report, awaitedCount int, record quorum.Record) bool {
@@ -58,10 +59,12 @@ func (s *State) canAdopt(t *quorum.Thresholds, reports []quorum.Report, awaitedC
 		//safeguard:replace rejoined-holders-count r.CanVote() => !r.Fenced
 		return quorum.Count(reports, func(r *quorum.Report) bool { return (s.Fenced || r.CanVote()) && predicate(r) })
 	}
+	//safeguard:replace refuted-holder-does-not-count !r.IsRefuted => true
+	isSupporting := func(r *quorum.Report) bool { return r.Supports(record) && !r.IsRefuted }
 	isRefuting := func(r *quorum.Report) bool { return !r.Fenced && r.Refutes(record) }
 	//safeguard:true refuted-record-is-not-adopted awaitedCount
 	return count(func(r *quorum.Report) bool { return r.Record == record }) >= t.HolderCount &&
-		count(func(r *quorum.Report) bool { return r.Supports(record) }) >= t.AdoptionCount &&
+		count(isSupporting) >= t.AdoptionCount &&
 		(s.Fenced || count(isRefuting)+awaitedCount < t.Cover.Unfenced)
 }
 

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -89,7 +90,46 @@ func TestDisksOfAMemoryCloneTakeNoCoinAfterAPowerLoss(t *testing.T) {
 	}
 }
 
-// This is a known issue of the README. Three of nine disks look like the holders that a record keeps within the bound.
+// At least as many clones arrive as an adoption needs. Each recovers beside a serving fleet.
+func TestRefutedClonesTakeNoCoinFromRecoveringServers(t *testing.T) {
+	for _, test := range []struct {
+		size       quorum.Size
+		cloneCount int
+	}{{9, 3}, {25, 7}, {25, 12}} {
+		all, clones := test.size.All(), selectServers(int(test.size)-test.cloneCount, int(test.size))
+		for name, rebooted := range map[string]quorum.Set{"one reboot": s0, "power loss": all} {
+			t.Run(fmt.Sprintf("%d of %d, %s", test.cloneCount, test.size, name), func(t *testing.T) {
+				t.Parallel()
+				w := startWorld(t, newTrace("memory_clones", test.size, healNetwork()))
+				w.exceedsRollbackBound = true
+				for server := range clones.Members() {
+					w.executeAll([]Step{
+						{Action: actionRestoreForeign, Servers: newSet(server), Count: int(copyOfMemory)},
+						start(newSet(server)), wait(recoveryTime),
+					})
+				}
+				// The second reboot meets the marks that the first one has left.
+				for range 2 {
+					w.executeAll([]Step{crash(crashPower, rebooted), start(all), wait(10 * time.Second)})
+					if state := w.machines[0].getState(0); w.err != nil || !state.Fenced || state.Record.Generation != 1 ||
+						strings.Count(w.describeFleet(0), "A2") != test.cloneCount {
+						t.Fatalf("the states are %s, expected a fenced P1 on S0, and A2 on each clone; error: %v",
+							w.describeFleet(0), w.err)
+					}
+				}
+				for server := range clones.Members() {
+					w.executeAll([]Step{wipe(newSet(server)), start(all), wait(recoveryTime)})
+				}
+				if w.converge(); w.err != nil || w.describeFleet(0) != repeatState("P1", int(test.size)) {
+					t.Fatalf("the states are %s, expected P1 on every server; error: %v", w.describeFleet(0), w.err)
+				}
+			})
+		}
+	}
+}
+
+// This is a known issue of the README. Three of nine disks that arrive during an outage look like the holders that a
+// record keeps within the bound.
 func TestKnownIssueManyMemoryClonesTakeACoinAfterAPowerLoss(t *testing.T) {
 	w := startWorld(t, newTrace("memory_clones", 9))
 	w.exceedsRollbackBound = true

@@ -97,6 +97,7 @@ func (f *faultyServer) drawReport(id coin.ID, receiver quorum.Report) quorum.Rep
 	}
 	report.Permit = quorum.Permit(w.random.IntN(int(quorum.PermitCount)))
 	report.Fenced, report.Rejoined = w.drawPercent(15), w.drawPercent(30)
+	report.IsRefuted = report.Fenced && !report.Rejoined
 	return report
 }
 
