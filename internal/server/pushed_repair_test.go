@@ -8,6 +8,7 @@ import (
 	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/replica"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/vfs/memfs"
 	"example.com/lodestone/internal/wire"
@@ -174,4 +175,68 @@ func TestPushedRepairSurvivesTheLossOfItsRelay(t *testing.T) {
 		t.Errorf("hasRestarted = %t with the request counts %v, expected a request after the restart", hasRestarted,
 			w.requestCounts)
 	}
+}
+
+// After the pause, the wallet runs its overdue timers either before or after it reads its socket.
+func TestPausedWalletSendsNoFixForTicketsThatExpiredInItsSocket(t *testing.T) {
+	t.Parallel()
+	for _, readsFirst := range []bool{false, true} {
+		f := newRestorableServers(t, 1)
+		driver := &pausableDriver{}
+		f.startRestorableWallets(1)
+		w := f.wallets[0]
+		w.Close()
+		config := w.buildConfig()
+		driver.testWallet, config.Driver = w, driver
+		w.Client = client.New(config, slices.Values(w.entries))
+		w.handleEnvelope = w.HandleEnvelope
+		w.Start()
+		f.runFor(time.Second)
+
+		var packets []func()
+		carryPacket := w.carryPacket
+		driver.isPaused = true
+		w.carryPacket = func(_ coin.ServerIndex, _ int, deliver func()) { packets = append(packets, deliver) }
+		f.restoreTarget()
+		f.runFor(ticket.TTL + 5*time.Second)
+		if f.countPushedTickets() == 0 {
+			t.Fatal("no relay has pushed tickets")
+		}
+		driver.isPaused, w.carryPacket = false, carryPacket
+		events := slices.Concat(driver.overdue, packets)
+		if readsFirst {
+			events = slices.Concat(packets, driver.overdue)
+		}
+		for _, event := range events {
+			event()
+		}
+		if fixCount := w.requestCounts[wire.OpFix]; fixCount > 0 {
+			t.Errorf("readsFirst = %t: the wallet sent %d fixes with expired tickets", readsFirst, fixCount)
+		}
+		f.awaitHeal(2 * time.Second)
+	}
+}
+
+// pausableDriver holds back the timers of a wallet while isPaused.
+type pausableDriver struct {
+	*testWallet
+	isPaused bool
+	overdue  []func()
+}
+
+func (d *pausableDriver) AfterFunc(delay time.Duration, callback func()) client.Timer {
+	return d.testWallet.AfterFunc(delay, func() {
+		if d.isPaused {
+			d.overdue = append(d.overdue, callback)
+		} else {
+			callback()
+		}
+	})
+}
+
+func (f *restorableFleet) countPushedTickets() (count uint64) {
+	for _, driver := range f.drivers {
+		count += driver.node.GetStatus().Gateway.TicketsPushed
+	}
+	return count
 }

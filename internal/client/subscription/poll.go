@@ -3,8 +3,10 @@ package subscription
 import (
 	"math"
 	"slices"
+	"time"
 
 	"example.com/lodestone/internal/client/rpc"
+	"example.com/lodestone/internal/protocol/ticket"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -24,7 +26,7 @@ func (s *Subscriber) poll(cause pollCause) {
 	} else if primary.serving != 0 && backup.serving != 0 {
 		s.isolationCount = 0
 	}
-	hasNews := s.isOutdated()
+	hasNews := s.isOutdated() || s.isOverdue(primary) || s.isOverdue(backup)
 	hasNews = s.advanceRotation() || hasNews
 	hasNews = s.choosePollServer(primary, backup, cause) || hasNews
 	hasNews = s.choosePollServer(backup, primary, cause) || hasNews
@@ -63,8 +65,21 @@ func (s *Subscriber) poll(cause pollCause) {
 	s.sendPoll(backup, poll)
 }
 
+// isOverdue reports whether the process has missed a poll of sub by so much that
+// tickets may have expired in its socket, as after a pause.
+func (s *Subscriber) isOverdue(sub *subscription) bool {
+	latest := sub.getLatestPoll()
+	return latest != nil && s.rpc.Engine.Now()-latest.SentAt > ticket.TTL-time.Second
+}
+
 func (s *Subscriber) sendPoll(sub *subscription, poll wire.Poll) {
 	sub.retryTimer.Stop()
+	if s.isOverdue(sub) {
+		for _, earlier := range sub.polls {
+			s.rpc.CloseCall(earlier)
+		}
+		sub.polls, sub.state = nil, 0
+	}
 	//safeguard:false keepalive-closes-no-earlier-poll
 	if sub.state&pollKeepalive != 0 {
 		s.rpc.CloseCall(sub.getLatestPoll())

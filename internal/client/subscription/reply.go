@@ -91,6 +91,9 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		if k.Server != s.subscriptions[0].server {
 			repair.Wait = min(repair.Wait, maxBackupWait)
 		}
+		if s.isOverdue(sub) {
+			repair.Tickets = nil
+		}
 		s.scheduler.StartRepairs(repair, k.Server, k.SentAt)
 	}
 	if isAnswer {
