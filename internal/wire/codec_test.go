@@ -53,7 +53,7 @@ var requestFormat = format{
 		Request{Op: OpPoll, Poll: &Poll{
 			Subscriber: 1, Sequence: 2, IsBackup: true, Partner: 24, IsLarge: true, Pending: 6, Handled: [25]uint32{24: 3}, Stamps: Stamps{Vote: 4, Repair: 500, Repaired: 8},
 		}},
-		Request{Op: OpCheck, Resolve: true, Coins: exampleCoins},
+		Request{Op: OpCheck, Resolve: true, NeedsChecksums: true, Coins: exampleCoins},
 		Request{Op: OpPoll, Poll: &Poll{Cookie: 7, Recent: []RecentCoin{{exampleCoins[1], 700}, {exampleCoins[0], 3}}}},
 		Request{Op: OpAdmit},
 		Request{Op: OpFreeIDs, FreeIDs: FreeIDsRequest{Start: 300, Count: MaxFreeIDs}},

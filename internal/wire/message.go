@@ -62,6 +62,8 @@ type Request struct {
 	// Resolve asks the server to collect its peers' attestations before it
 	// replies to OpCheck or OpVote.
 	Resolve bool
+	// NeedsChecksums asks for the Checksums in the reply to an OpCheck.
+	NeedsChecksums bool
 	// IsAdmitted asks an overloaded server not to refuse an OpVote.
 	// It gives an OpAdmit priority, as the payment has votes.
 	IsAdmitted bool

@@ -132,7 +132,7 @@ func (r *Request) code(c *codec) {
 		r.Poll.code(c)
 		c.codePadding(start, MinPollSize)
 	case OpCheck:
-		c.codeFlags(&r.Resolve)
+		c.codeFlags(&r.Resolve, &r.NeedsChecksums)
 		r.codeCoins(c)
 		if len(r.Coins) <= MaxDatagramReports {
 			c.codePadding(start, len(r.Coins)*maxStatusSize/MaxAmplification)
@@ -276,7 +276,7 @@ func (r *Reply) code(c *codec) {
 	if r.Op == OpFix {
 		c.codeResults(&r.Results)
 	}
-	r.codeServerState(c)
+	hasChecksums := r.codeServerState(c)
 	switch r.Op {
 	case OpAdmit:
 		c.codeAdmissionDelay(&r.AdmissionDelay)
@@ -287,7 +287,9 @@ func (r *Reply) code(c *codec) {
 		r.Notice.code(c)
 	case OpCheck:
 		c.codeReports(&r.Reports)
-		r.codeChecksums(c)
+		if hasChecksums {
+			r.codeChecksums(c)
+		}
 	case OpVote:
 		c.codeReports(&r.Reports)
 		codeVarint(c, &r.CoveredStamp)
@@ -317,10 +319,6 @@ func (r *Reply) code(c *codec) {
 
 // codeChecksums omits those of unsettled reports, so a report with its checksum stays within maxStatusSize.
 func (r *Reply) codeChecksums(c *codec) {
-	hasChecksums := r.Checksums != nil
-	if c.codeFlags(&hasChecksums); !hasChecksums {
-		return
-	}
 	allocate(c, &r.Checksums, len(r.Reports))
 	for index := range r.Checksums {
 		if r.Reports[index].HasSettledNumber() {
@@ -329,16 +327,17 @@ func (r *Reply) codeChecksums(c *codec) {
 	}
 }
 
-func (r *Reply) codeServerState(c *codec) {
+func (r *Reply) codeServerState(c *codec) (hasChecksums bool) {
 	codeFixed(c, &r.Epoch, 8)
 	codeVarint(c, &r.Incarnations)
 	codeVarint(c, &r.Stamp)
-	hasFleetSequence := r.FleetSequence != 0
+	hasFleetSequence, hasChecksums := r.FleetSequence != 0, r.Checksums != nil
 	c.codeFlags(&r.Load.NeedsAdmission, &r.Load.PrefersRelay, &hasFleetSequence, &r.WasSpent, &r.LacksVotes,
-		&r.Load.IsLasting)
+		&r.Load.IsLasting, &hasChecksums)
 	if hasFleetSequence {
 		codeFixed(c, &r.FleetSequence, 1)
 	}
+	return hasChecksums
 }
 
 // codeResults codes the number of results, then only those that are not ResultPass.

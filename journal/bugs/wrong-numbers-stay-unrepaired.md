@@ -9,7 +9,8 @@ After one more wipe no repair got 13 tickets. A restore missed the coin if the f
 
 **Fix.**
 
-- A reply to a check has a checksum of each passing coin's AN, and the wallet counts a wrong AN as missing. The existing repair does the rest.
+- `check`, `repair` and the audit ask for a checksum of each passing coin's AN, and count a wrong AN as missing. The existing repair does the rest.
+  Once a process has met a wrong checksum or a box that does not open, all its checks ask.
 - A valid path gets a ticket whatever AN the issuer stores. Only the owner knows an AN whose token has a path, and the issuer stores nothing, so a fix still needs 13 tickets.
 - One wrong AN voids a box for all its coins, so such an issuer gets the paths of all of them. In virtual time, 400 coins with 12 wrong ANs each heal in 0.3 s with that rule, and in 4.3 s without.
 - A restore checks every record that two servers list under the seed's label.
@@ -19,10 +20,10 @@ After one more wipe no repair got 13 tickets. A restore missed the coin if the f
 |---|---|
 | Repair the issuers whose boxes do not open | Nobody asks for boxes while no AN is missing, so 13 right and 12 wrong would stay. A relay that alters boxes would cause fixes. |
 | A Merkle path in every fix | It slows the storm, and misses corruption. |
+| Checksums in every check | Built first. A storm's checks of refused coins paid for them, and `TestStormGetsAShareOfASaturatedTarget` failed. |
 | One checksum for a whole reply | The wallet would need further requests to find the coin. |
 
-**Cost.** Votes, boxes and fixes do no more work. A check of an unspent coin takes 4 more bytes and one hash at each server, and 50 hashes in the wallet: 5 µs, where the coin's root takes 10 µs on the same loaded machine.
-A check of a claimed coin takes neither.
+**Cost.** Votes, boxes, fixes and a storm's checks do no more work. Verifying an unspent coin takes 4 more bytes and one hash at each server, and 50 hashes in the wallet: 5 µs, where the coin's root takes 10 µs on the same loaded machine.
 
 **Limits.** A running wallet finds a wrong AN unasked only in its audit, as a key coin, or when a repair lacks tickets. A watch-only export cannot.
 A restore of a seed from v0.1.0 lists unlabeled coins too, so it still relies on the ANs of two servers.

@@ -30,6 +30,8 @@ type Check struct {
 	Via              rpc.Path
 	// TrustsMemos identifies a held coin's record by its stored memo where the servers agree, without deriving the root.
 	TrustsMemos bool
+	// VerifiesNumbers compares the checksums of the servers' ANs, which costs 50 hashes for each unspent coin.
+	VerifiesNumbers bool
 	// DelaysRepairs ends a batch at a timeout if it has a quorum, or a server has said that it does not serve.
 	// Otherwise one lost reply would hold the repairs on all servers, with doubling timeouts in the second case.
 	DelaysRepairs bool
@@ -96,6 +98,7 @@ func (k *Check) EndBatches() {
 func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	c := k.caller
 	request := &wire.Request{Op: wire.OpCheck, Resolve: !k.Via.UseRelay, Coins: make([]coin.Version, len(statuses))}
+	request.NeedsChecksums = k.getSeed != nil && (k.VerifiesNumbers || c.SuspectsNumbers)
 	for index := range statuses {
 		request.Coins[index] = statuses[index].Version
 	}
@@ -140,8 +143,12 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 			k.runBatch(start, statuses, false)
 			return
 		}
+		//safeguard:false check-finds-wrong-an
+		if request.NeedsChecksums {
+			k.verifyNumbers(start, request.Coins, set.Answered, &replies)
+		}
 		k.classifyCoins(start, statuses, set, acknowledgements, func(server coin.ServerIndex, index int) quorum.Report {
-			return k.verifyReport(start+index, request.Coins[index], server, replies[server], index)
+			return replies[server].Reports[index]
 		})
 		for server := range set.Answered.Members() {
 			k.reportLaterOwners(statuses, replies[server].Reports)
@@ -157,20 +164,6 @@ func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	} else {
 		e.Start(k.Via)
 	}
-}
-
-// verifyReport returns the report at replyIndex in the reply of server, which is about version and k.statuses[index].
-// An AN with a wrong checksum counts as missing, so that a repair replaces it.
-func (k *Check) verifyReport(
-	index int, version coin.Version, server coin.ServerIndex, reply *wire.Reply, replyIndex int,
-) quorum.Report {
-	report := reply.Reports[replyIndex]
-	//safeguard:false check-finds-wrong-an k.getSeed != nil
-	if k.getSeed != nil && reply.Checksums != nil && report.Record.Generation == version.Generation &&
-		report.HasSettledNumber() {
-		report.HasNumber = reply.Checksums[replyIndex] == k.getSeed(index).DeriveNumber(version, server).DeriveChecksum()
-	}
-	return report
 }
 
 // classifyCoins sets statuses, which start at index start of k.statuses, from the reports of the servers in set.
@@ -248,6 +241,7 @@ func CheckHeldCoins(c *rpc.Caller, ids []coin.ID, timeout time.Duration, store f
 	if err != nil {
 		o.End(err)
 	}
+	k.VerifiesNumbers = true
 	k.onDone = func(statuses []CoinStatus) { store(statuses, func() { o.End(nil) }) }
 	if !o.IsEnded {
 		k.Advance()

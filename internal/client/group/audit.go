@@ -61,7 +61,7 @@ func (g *Group) auditCoins(coins []ledger.HeldCoin, retryCount int, selection Se
 	}
 	count := min(len(coins), auditPageSize)
 	batch := slices.Clone(coins[:count])
-	g.checkCoins(batch, func(batch []ledger.HeldCoin, statuses []check.CoinStatus, hasQuorum bool) {
+	g.checkCoins(batch, true, func(batch []ledger.HeldCoin, statuses []check.CoinStatus, hasQuorum bool) {
 		if !hasQuorum {
 			delay := g.engine.ComputeBackoff(auditPause, time.Minute, retryCount)
 			g.engine.StartTimer(delay, func() { g.auditCoins(coins, retryCount+1, selection, done) })

@@ -61,14 +61,15 @@ func (g *Group) startCheck() {
 			q.activeCount++
 			q.intervalTimer.Stop()
 			q.intervalTimer = g.engine.StartTimer(checkInterval, g.startCheck)
-			g.checkCoins(coins, g.handleStatuses)
+			g.checkCoins(coins, false, g.handleStatuses)
 		}
 	}
 }
 
 // checkCoins checks coins on all servers. It sorts them, keeps the newest version of each, and passes those to then.
 func (g *Group) checkCoins(
-	coins []ledger.HeldCoin, then func(coins []ledger.HeldCoin, statuses []check.CoinStatus, hasQuorum bool),
+	coins []ledger.HeldCoin, verifiesNumbers bool,
+	then func(coins []ledger.HeldCoin, statuses []check.CoinStatus, hasQuorum bool),
 ) {
 	slices.SortFunc(coins, func(a, b ledger.HeldCoin) int {
 		return cmp.Or(cmp.Compare(a.Coin, b.Coin), cmp.Compare(b.Generation, a.Generation))
@@ -85,6 +86,7 @@ func (g *Group) checkCoins(
 		k = check.NewForHost(&g.rpc, coins, seeds, func() bool { return !g.isRunning }, func(statuses []check.CoinStatus) {
 			then(coins, statuses, g.isRunning && k.Servers.Len() >= g.engine.Size.Quorum())
 		})
+		k.VerifiesNumbers = verifiesNumbers
 		k.Advance()
 	})
 }

@@ -130,6 +130,8 @@ func (m *Manager) RecheckCoins(versions []coin.Version, servers quorum.Set, areS
 	//safeguard:drop host-stores-refused-coin-in-its-account
 	e.Commit(entries, nil)
 	if m.scheduler.rpc.Engine.IsRepairing {
+		// The Group may have met a wrong AN.
+		m.verifier.rpc.SuspectsNumbers = m.verifier.rpc.SuspectsNumbers || !areSpent
 		m.verifier.checkRefusedCoins(ids, rpc.Path{})
 		m.handleProgress(0, nil)
 	}

@@ -82,5 +82,6 @@ func (m *monitor) AuditCoins(done func(isComplete bool)) {
 	k = m.verifier.newCheck(e.Ledger.ListHeldIDs(), e.Size.All(), caller.ChooseRelay(0), func() {
 		done(k.Servers.Len() >= e.Size.Quorum())
 	})
+	k.VerifiesNumbers = true
 	k.Advance()
 }

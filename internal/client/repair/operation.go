@@ -104,7 +104,7 @@ func (r *repairOperation) checkOpenCoins() {
 		versions[index] = r.open[index].Version
 	}
 	k := check.New(r.manager.scheduler.rpc, versions, func() bool { return r.IsEnded }, r.startRound)
-	k.TrustsMemos, k.LateBudget = true, r.lateBudget
+	k.TrustsMemos, k.VerifiesNumbers, k.LateBudget = true, true, r.lateBudget
 	r.latestCheck = k
 	k.Advance()
 }

@@ -25,6 +25,7 @@ func (p *part) completeTickets(tickets *ticketSet, progress *wire.CollectReply) 
 	// scheduled its repair.
 	var voided quorum.Set
 	if tickets.unopened != 0 {
+		p.run.rpc.SuspectsNumbers = true
 		for _, version := range p.coins {
 			voided |= holdings.FindCoin(version.Coin).UnconfirmedServers & tickets.unopened
 		}

@@ -26,6 +26,9 @@ type Caller struct {
 	Load wire.Load
 	// FleetRoundTrip is that of the latest reply to a ballot.
 	FleetRoundTrip wire.CoarseRoundTrip
+	// SuspectsNumbers means that a server may store a wrong AN. Every check then verifies the ANs,
+	// or it would confirm that server for a coin that awaits its repair.
+	SuspectsNumbers bool
 	// loadAt is when Load was set.
 	loadAt time.Duration
 	// keyMisses counts each server's unknown-key hints.

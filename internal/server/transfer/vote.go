@@ -87,7 +87,7 @@ func (v *Service) ServeVote(s *step.Step, c *step.Call) {
 			}
 		}
 		c.Reply.Reports[index] = state.Report
-		if c.Request.Op == wire.OpCheck && state.Record.Generation == version.Generation && state.HasSettledNumber() {
+		if c.Request.NeedsChecksums && state.Record.Generation == version.Generation && state.HasSettledNumber() {
 			if c.Reply.Checksums == nil {
 				c.Reply.Checksums = make([]coin.NumberChecksum, len(c.Request.Coins))
 			}
