@@ -75,7 +75,20 @@ func (w *Wallet) AcknowledgeGap(id RestoreID) error {
 	if w.ID() == "" && id == w.host.database.GetGap().RestoreID {
 		return w.host.AcknowledgeGap(id)
 	}
-	return w.syncAfter(convertError(w.client.AcknowledgeGap(id)))
+	return w.syncAfter(convertError(w.closeGap(id)))
+}
+
+// closeGap is [Wallet.AcknowledgeGap] for w alone. It does not wait for the sync of the closed gap.
+func (w *Wallet) closeGap(id RestoreID) error {
+	releases, err := w.operations.BuildGapReleases(id)
+	if err == nil && len(releases) > 0 {
+		w.store.Commit(releases, nil)
+		err = w.store.Sync()
+	}
+	if err != nil {
+		return err
+	}
+	return w.client.AcknowledgeGap(id)
 }
 
 // ConfirmMove states that the directory was moved on purpose: it is the newest copy, and no other will be used.

@@ -41,7 +41,10 @@ func (h *Host) AcknowledgeGap(id RestoreID) error {
 		gap.IsOpen = false
 		numbers := h.selectOpenAccounts(func(a *walletstore.Account) bool { return a.RestoreID == id && a.IsGapOpen })
 		return h.visitWallets(numbers, func(w *Wallet) error {
-			_ = w.client.AcknowledgeGap(id) // A wallet with another gap keeps it.
+			// A wallet with another gap keeps it, and one that is damaged or was closed meanwhile needs no answer.
+			if err := w.closeGap(id); !errors.Is(err, ErrOtherGap) && w.store.DamageErr() == nil && w.Err() == nil {
+				return err
+			}
 			return nil
 		})
 	})

@@ -126,7 +126,7 @@
 //   - Operation kind: 1 send, 2 receive, 3 mint, 4 cancel, 5 rotate, 6 repair, 7 restore, 8 spent by a copy
 //
 //   - Report state: 0 reported, or not due because of a key; 1 no call has returned the final outcome; 2 none has
-//     delivered it; 3 as 2, and a resume has taken it up.
+//     delivered it; 3 as 2, and a resume has taken it up; 4 the original of a copied wallet may have delivered it.
 //     Without that byte it is 0.
 //
 //   - Coin status: 0 open, 1 saved by this wallet, 2 gone to another, 3 saved by another operation or a copy of this

@@ -28,6 +28,9 @@ func (c *Call) lookUpKey() State {
 	if !c.request.isSelection() {
 		continued = continued[max(len(continued)-1, 0):]
 	}
+	if len(continued) > 0 && c.machine.isLeftToOriginal(continued[0]) {
+		return c.finish(buildRerunError(continued[0]))
+	}
 	//safeguard:replace automatic-key-continues-operation = continued => = continued[:0]
 	c.continued = continued
 	return c.continueWith((*Call).routeRequest)

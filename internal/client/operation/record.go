@@ -67,6 +67,9 @@ const (
 	// ResumeDue is DeliveryDue for a transfer that a call returned as pending, or that a resume has taken up.
 	// A resume reports it too.
 	ResumeDue
+	// DeliveryUnknown is the state of a send or mint that was unreported when the wallet's files were copied. The
+	// original may have reported it since, unless a confirmed move has closed the gap.
+	DeliveryUnknown
 	// ResultStateLimit is one more than the highest state.
 	ResultStateLimit
 )

@@ -51,6 +51,9 @@ func (m *Machine) listResumableRecords(isDeferred bool) ([]*Record, error) {
 	}
 	unreported, err := m.storage.ListUnreportedOperations()
 	records := slices.DeleteFunc(append(open, unreported...), func(record *Record) bool {
+		if m.isLeftToOriginal(record) {
+			return true
+		}
 		lacksRepeat := record.Kind == KindReceive && len(record.RequestDigest) == 0 &&
 			record.StatusCounts[StatusSaved] > 0
 		isDue := record.ResultState == ResumeDue || isDeferred && record.ResultState == ResultDue
