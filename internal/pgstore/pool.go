@@ -176,6 +176,12 @@ func (p *pool) takeIdleSessions() (sessions []*session) {
 	}
 }
 
+func (p *pool) hasSession() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.openCount > 0
+}
+
 // getError returns nil until p has ended.
 func (p *pool) getError() error { return context.Cause(p.context) }
 

@@ -39,7 +39,7 @@ func (c *Config) startPools(first *session, timeline string) (*poolSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	server, stallTimeout := first.server, dialTimeout+2*first.connectDuration
+	server, stallTimeout := first.server, max(dialTimeout, c.Lease)+2*first.connectDuration
 	openWith := func(check func(context.Context, *session) error) func(context.Context) (*session, error) {
 		return func(ctx context.Context) (*session, error) {
 			s, err := c.connectTo(ctx, server, stallTimeout)
@@ -79,6 +79,11 @@ func (p *poolSet) listPools() []*pool { return []*pool{p.writer, p.checkpointer,
 // getError returns that of a pool that has ended, or nil.
 func (p *poolSet) getError() error {
 	return cmp.Or(p.writer.getError(), p.checkpointer.getError(), p.readers.getError())
+}
+
+// isConnected reports whether each pool has a session.
+func (p *poolSet) isConnected() bool {
+	return p.writer.hasSession() && p.checkpointer.hasSession() && p.readers.hasSession()
 }
 
 func (p *poolSet) restartEndedPools() {

@@ -189,6 +189,10 @@ func (s *standby) handleState(ctx context.Context, current state) (*term, error)
 		s.logOnce(slog.LevelInfo, "standing by: another daemon holds the lease", "term", current.term)
 		return nil, nil
 	}
+	// A process with all its sessions goes first. Without them, s may still get those of a paused holder.
+	if !s.pools.isConnected() && silence < current.lease+s.config.Lease/2 {
+		return nil, nil
+	}
 	return s.beginTerm(ctx, current)
 }
 

@@ -260,3 +260,18 @@ func TestAcceptedProcessOutwaitsARefusalAndARestore(t *testing.T) {
 		t.Fatalf("error of a poll during a restore = %v, expected a passing one", err)
 	}
 }
+
+func TestLastHolderWithoutItsSessionsLetsAStandbyGoFirst(t *testing.T) {
+	server, config := createStore(t)
+	var hasConnected atomic.Bool
+	config.GetPassword = func() (string, error) {
+		if hasConnected.Swap(true) {
+			return "", errors.New("no descriptor is free")
+		}
+		return testenv.PostgresPassword, nil
+	}
+	pollOnce(t, config)
+	if s := acquireStore(t, buildConfig(t, server.GetURL())); s.term.number != 2 {
+		t.Fatalf("term = %d, expected 2", s.term.number)
+	}
+}

@@ -16,12 +16,14 @@ PgBouncer's wrong password was no refusal, and `?user=app@tenant` counted as a p
 
 **Fix.** One mechanism replaces the three fixed sessions and the driver's pool.
 
-- A standby tries all addresses at once, prefers the latest timeline, and keeps the term's sessions open on that server.
+- A standby tries all addresses at once, prefers the latest timeline, and keeps the term's sessions open on that server. One that lacks them waits half a lease longer, so that the other daemon goes first.
 - Each pool pings its idle sessions and replaces broken ones, with the files read again. A statement is repeated after a broken connection; the fences make that safe. A pool that has no session and gets none ends the term.
 - A timeout counts from the last byte. A commit or a first read may stall for a lease.
 - A takeover ends the other daemons' read sessions. It ends no others, since that would show a commit without its replica.
 - Only a process that has never read its host exits for a refusal. It then also waits during the restore of a dump, until each table has its primary key.
 - `LodestoneHostReadsFailing` reports reads that fail for another reason.
+
+Behind PgBouncer 1.18 with its default pool of 20, a wrong password now exits with code 2, 40 concurrent reads succeeded, and a standby paid 2.9 s after a pause (one run).
 
 **Rejected.** `pgxpool` makes a caller wait for the connection that it has started, so a full PgBouncer blocked reads although other sessions were free.
 
