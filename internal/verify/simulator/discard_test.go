@@ -162,6 +162,13 @@ func TestRecordThatAQuorumRefutesIsNotAdoptedFromTheFirstReplies(t *testing.T) {
 	w.exceedsRollbackBound = true
 	for server := range clones.Members() {
 		w.executeAll([]Step{{Action: actionRestoreForeign, Servers: newSet(server), Count: int(copyOfMemory)}, start(newSet(server)), wait(time.Second)})
+		// The clone stands for one whose catch-up has met too few attestations to mark its record.
+		w.machines[server].process.call(func(p *process) {
+			state := p.store.Get(0)
+			state.IsRefuted = false
+			p.store.Put(0, state)
+			p.RequestFlush()
+		})
 	}
 	w.executeAll([]Step{
 		healNetwork(), {Action: actionDelay, Kinds: kindQueryReply, Servers: allOf9 &^ clones, Peers: allOf9, Duration: settleTime},
