@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/client/restore"
 	"example.com/lodestone/wallet"
 )
@@ -110,28 +109,4 @@ func TestErrorNamesExhaustedFileDescriptors(t *testing.T) {
 		return !strings.Contains(fmt.Sprint(err), "before this wallet had sent a request")
 	})
 	requireCause(t, err, "too many open files")
-}
-
-func TestRepeatBetweenRetransmissionsNamesUnreachableServers(t *testing.T) {
-	w, payment := createTestWallet(t, 0), sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment
-	defer startServers()
-	for server := range fleet.ServerCount {
-		requireError(t, localFleet.Kill(server), nil)
-	}
-	// The first call lasts until the retransmissions are further apart than the timeout of a repeat.
-	for _, timeoutMilliseconds := range []int{2000, 250, 250, 250, 250} {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(timeoutMilliseconds)*time.Millisecond)
-		requireCause(t, must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err(), unreachableText)
-		cancel()
-	}
-}
-
-func TestRepeatCountsTheServersThatAnsweredTheFirstCall(t *testing.T) {
-	w, payment := createTestWallet(t, 0), sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment
-	runWithoutQuorum(t, func(context.Context) {
-		// The transfer is retransmitted only to the 13 servers that have not answered.
-		for range 6 {
-			requireCause(t, must(w.Receive(startShortTimeout(t), wallet.ReceiveRequest{Payment: payment})).Err(), unreachableText+" (12 of 25 answered")
-		}
-	})
 }

@@ -8,4 +8,4 @@ An independent tester, a model, repeated a pending receive with a timeout of 300
 
 **Cost.** At most one probe for such a call. A running daemon with a slow disk now says that the timeout ended while the servers were answering.
 
-**Test.** `TestRepeatBetweenRetransmissionsNamesUnreachableServers`.
+**Test.** `TestShortRepeatCountsTheServersThatAnswer`.

@@ -12,7 +12,7 @@ A tester, which is a model, noted it as a lead.
 
 **Limit.** A timeout below 200 ms has no probe. Its message names the timeout, and counts only the answers within it. In the first second of an outage, six of 100 `preview` runs of a pending payment counted 0 in 100 ms; runs of 400 ms counted 12.
 
-**Test.** `TestRepeatCountsTheServersThatAnsweredTheFirstCall`.
+**Test.** `TestShortRepeatCountsTheServersThatAnswer`.
 
 ## The probes of many calls added up
 

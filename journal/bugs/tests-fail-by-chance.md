@@ -16,3 +16,11 @@ Two causes lay behind all three, and behind an earlier fixture that met another 
 **Rejected.** Pinning each package to eight cores wastes those of a package that waits, and slows a developer's single package.
 
 **Cost.** `go test ./...` waits for slots. It took 7.5 minutes beside other work that kept the load average between 270 and 450, and no test failed.
+
+## The unnamed failures of `./wallet`
+
+That package had failed twice under heavy load, and nobody had kept the test's name. Four whole runs on four loaded cores passed.
+`TestRepeatCountsTheServersThatAnsweredTheFirstCall` then failed once at a load average of several hundred, and `TestRepeatBetweenRetransmissionsNamesUnreachableServers` failed beside three busy loops on one core.
+Each needed real processes to act within 125 or 250 ms. The product's message was true both times, so the tests were wrong. They are the likeliest cause of the earlier failures, which is not proved.
+
+`TestShortRepeatCountsTheServersThatAnswer` replaces both, in virtual time. It fails if either of their two fixes is removed. It no longer passes through `Receive`; `TestErrorsNameUnreachableServers` does.
