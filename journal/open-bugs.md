@@ -30,7 +30,7 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | `overload-after-reboots-drains-slowly` | Each payment with a forgotten vote needs queries, a new round and repairs, and [those do not yield enough](overload-ends-by-itself.md#what-remains). Generated overloads 1 to 3, 5 to 7 and 12 missed a limit. It runs only by name. |
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](bugs/catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
 
-[Disks of a memory clone](bugs/cloned-rehearsal-disks-overwrite-coins.md#clones-of-memory-images-have-no-fix) have an expected failure in Go instead of a script.
+[Disks of a memory clone](bugs/cloned-rehearsal-disks-overwrite-coins.md#clones-of-memory-images-have-no-complete-fix) have an expected failure in Go instead of a script.
 
 ### Five simulated servers stay fenced
 

@@ -24,6 +24,6 @@ Its word looks like that of one corrupt server, from which nothing irreversible 
 
 Neither removes the known issue, since the holder may be silent, and the second cannot end well either. No further evidence can arrive, so its wait has two exits:
 adopting on one server's word, which the trust model forbids and which lets a liar take any coin during a disaster, or the same revert, later.
-With two holders one is correct, so there the coin [does wait](cloned-rehearsal-disks-overwrite-coins.md#clones-of-memory-images-have-no-fix).
+With two holders one is correct, so there the coin [does wait](cloned-rehearsal-disks-overwrite-coins.md#clones-of-memory-images-have-no-complete-fix).
 
 Today the coin reverts with an alert, and the payee's repeated `receive` [gets it back](saved-coin-reverts.md) unless the payer has spent it.
