@@ -291,6 +291,7 @@ func (d *Database) openTree(ctx context.Context) (err error) {
 	if d.IsHost {
 		d.file.tree.UseWriteAheadLog()
 	}
+	d.applyBackendHook()
 	return nil
 }
 

@@ -87,6 +87,7 @@ func (d *Database) openPostgres(ctx context.Context) (err error) {
 		return errors.Join(err, d.lock.Close())
 	}
 	d.file = &file{backend: d.postgres, keys: deriveFileKeys(&d.Seed)}
+	d.applyBackendHook()
 	go func() {
 		<-d.postgres.Failed()
 		d.mutex.Lock()

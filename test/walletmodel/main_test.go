@@ -26,6 +26,7 @@ var (
 	seed            = flag.Uint64("seed", 1, "seed of the random choices")
 	minPaymentCount = flag.Int("payments", 40, "fewest payments for each interface")
 	scenarioCount   = flag.Int("scenarios", 72, "number of retry scenarios for each interface")
+	sweepCount      = flag.Int("sweeps", defaultSweepCount, "number of seeds, from -seed on, that sweep a fault over the accesses to the databases")
 )
 
 func TestMain(m *testing.M) {
