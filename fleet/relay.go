@@ -168,11 +168,24 @@ func (c *RelayCertificate) Encode() []byte {
 }
 
 // Save writes c to path, atomically. It replaces an earlier certificate, and no other file.
+// If path is a symbolic link, it replaces the target. It refuses a mounted file, and one with several hard links.
 func (c *RelayCertificate) Save(path string) error {
-	_, err := LoadRelayCertificate(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	path, err := vfs.OS.ResolveLink(path)
+	if err != nil {
+		return err
+	}
+	if _, err := LoadRelayCertificate(path); errors.Is(err, fs.ErrNotExist) {
+		return createFile(path, c.Encode(), publicFileMode)
+	} else if err != nil {
 		return fmt.Errorf("%w, and is not a relay certificate: %v", fs.ErrExist, err.Error())
 	}
+	if vfs.OS.IsExternal(path) {
+		return fmt.Errorf("%s is a mounted file, which cannot be replaced atomically; mount its directory instead", path)
+	}
+	if err := vfs.CheckSingleName(vfs.OS, path); err != nil {
+		return err
+	}
+	// vfs.WriteFile would leave a file that only its owner can read.
 	temporaryPath := path + "." + rand.Text()[:8] + vfs.TemporarySuffix
 	if err := createFile(temporaryPath, c.Encode(), publicFileMode); err != nil {
 		return err

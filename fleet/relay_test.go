@@ -100,3 +100,24 @@ func TestRelayCertificateReplacesOnlyACertificate(t *testing.T) {
 	}
 	requireValue(fleet.LoadIdentity(identityPath))
 }
+
+func TestRelayCertificateKeepsLinks(t *testing.T) {
+	certificate, directory := buildRelayCertificate(t), t.TempDir()
+	path, linkPath := filepath.Join(directory, "certificate.toml"), filepath.Join(directory, "link.toml")
+	if err := errors.Join(certificate.Save(path), os.Symlink(path, linkPath)); err != nil {
+		t.Fatal(err)
+	}
+	certificate.Expiry = certificate.Expiry.Add(time.Hour)
+	if err := certificate.Save(linkPath); err != nil {
+		t.Fatal(err)
+	}
+	if expiry := requireValue(fleet.LoadRelayCertificate(path)).Expiry; !expiry.Equal(certificate.Expiry) {
+		t.Errorf("the link's target has the expiry %v, expected %v", expiry, certificate.Expiry)
+	}
+	if err := os.Link(path, filepath.Join(directory, "hard-link.toml")); err != nil {
+		t.Fatal(err)
+	}
+	if err := certificate.Save(path); err == nil {
+		t.Error("Save replaced one of two hard links, expected an error")
+	}
+}
