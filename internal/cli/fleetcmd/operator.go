@@ -49,22 +49,16 @@ Exit codes: 0 written; 1 the output has other content, or a file is unreadable;
 		Example: "  lodestone fleet register --fleet fleet.toml --output proposal.toml operators/*.toml",
 		Args:    cobra.ExactArgs(fleet.ServerCount),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			proposal, err := buildRegistration(flags.fleetPath, arguments)
-			if err != nil {
-				return servercmd.ClassifyError(err)
-			}
-			return servercmd.WriteSuccession(command, "Proposed", flags.outputPath, proposal)
+			return flags.writeProposal(command, func(current *fleet.Fleet) (*fleet.Succession, error) {
+				return buildRegistration(current, arguments)
+			})
 		},
 	}
 	flags.addFlags(command)
 	return command
 }
 
-func buildRegistration(fleetPath string, keyPaths []string) (*fleet.Succession, error) {
-	current, err := fleet.Load(fleetPath)
-	if err != nil {
-		return nil, err
-	}
+func buildRegistration(current *fleet.Fleet, keyPaths []string) (_ *fleet.Succession, err error) {
 	keys := make([]ed25519.PublicKey, len(keyPaths))
 	for index, path := range keyPaths {
 		keys[index], err = fleet.LoadOperatorPublicKey(path)
@@ -88,7 +82,7 @@ For new denominations it first asks the servers that their IDs hold no coin.
 
 Exit codes: 0 signed; 1 the output has other content, or a file is unreadable;
 2 usage; 3 too few servers answered; 7 the key is no operator's, or the proposal is invalid, has another
-fingerprint, or conflicts with one that this key has signed.`,
+fingerprint, or conflicts with one that this key has signed or a server has adopted.`,
 		Example: "  lodestone fleet sign --operator-dir operator " +
 			"--fingerprint \"$fingerprint\" --output signature.toml proposal.toml",
 		Args: cobra.ExactArgs(1),
@@ -104,6 +98,9 @@ fingerprint, or conflicts with one that this key has signed.`,
 			records := serverdir.Records{Directory: directory, DataDirectory: directory}
 			sign := func(proposal *fleet.Succession) (*fleet.Succession, error) {
 				signed, err := current.SignAsOperator(proposal, key)
+				if err == nil {
+					err = checkNoRival(command.Context(), current, proposal)
+				}
 				if err != nil {
 					return nil, err
 				}

@@ -22,6 +22,22 @@ func (f *successionFlags) addFlags(command *cobra.Command) {
 	_ = command.MarkFlagRequired("output")
 }
 
+// writeProposal writes the proposal that build returns for the fleet file, unless the servers have adopted a rival.
+func (f *successionFlags) writeProposal(command *cobra.Command, build func(*fleet.Fleet) (*fleet.Succession, error)) error {
+	current, err := fleet.Load(f.fleetPath)
+	if err != nil {
+		return servercmd.ClassifyError(err)
+	}
+	proposal, err := build(current)
+	if err == nil {
+		err = checkNoRival(command.Context(), current, proposal)
+	}
+	if err != nil {
+		return servercmd.ClassifyError(err)
+	}
+	return servercmd.WriteSuccession(command, "Proposed", f.outputPath, proposal)
+}
+
 type proposeFlags struct {
 	successionFlags
 	values                                         valueFlags
@@ -41,16 +57,15 @@ With --unit or --denominations, it gives values to coin IDs that the servers sho
 19 operators sign it with 'fleet sign', and 'fleet amend' then applies it.
 
 Exit codes: 0 written; 1 the output has other content, or a file is unreadable;
-2 usage; 3 too few servers answered; 7 a file or the index is invalid, the fleet has
-used a key before, or it needs 'fleet register' first.`,
+2 usage; 3 too few servers answered; 7 a file or the index is invalid, the fleet
+file is outdated, the fleet already has a unit or has used a key before, or it
+needs 'fleet register' first.`,
 		Example: "  lodestone fleet propose --server 7 --public server.toml --output proposal.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			proposal, err := flags.buildProposal(command)
-			if err != nil {
-				return servercmd.ClassifyError(err)
-			}
-			return servercmd.WriteSuccession(command, "Proposed", flags.outputPath, proposal)
+			return flags.writeProposal(command, func(current *fleet.Fleet) (*fleet.Succession, error) {
+				return flags.buildProposal(command, current)
+			})
 		},
 	}
 	flags.addFlags(command)
@@ -69,11 +84,7 @@ used a key before, or it needs 'fleet register' first.`,
 	return command
 }
 
-func (f *proposeFlags) buildProposal(command *cobra.Command) (*fleet.Succession, error) {
-	current, err := fleet.Load(f.fleetPath)
-	if err != nil {
-		return nil, err
-	}
+func (f *proposeFlags) buildProposal(command *cobra.Command, current *fleet.Fleet) (*fleet.Succession, error) {
 	if !current.HasOperatorKeys() {
 		return nil, fmt.Errorf("%w: %s has no operator keys; run 'fleet register' first", fleet.ErrInvalid,
 			f.fleetPath)

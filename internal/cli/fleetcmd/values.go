@@ -43,6 +43,9 @@ func (f *valueFlags) parseValues(command *cobra.Command, current fleet.Unit) (fl
 	} else if unit == (fleet.Unit{}) && command.Flags().Changed(denominationsFlag) {
 		err = fmt.Errorf("--%s requires --%s and --%s", denominationsFlag, unitFlag, decimalsFlag)
 	}
+	if command.Flags().Changed(denominationsFlag) && len(f.denominations) == 0 {
+		err = fmt.Errorf("--%s is empty, expected at least one value", denominationsFlag)
+	}
 	denominations := make([]int, len(f.denominations))
 	for index := 0; index < len(denominations) && err == nil; index++ {
 		denominations[index], err = unit.ParseAmount(f.denominations[index])
@@ -58,6 +61,10 @@ func (f *valueFlags) proposeValues(command *cobra.Command, current *fleet.Fleet)
 	unit, denominations, err := f.parseValues(command, current.GetUnit())
 	if err != nil {
 		return nil, err
+	}
+	if command.Flags().Changed(unitFlag) && current.GetUnit() != (fleet.Unit{}) {
+		return nil, fmt.Errorf("%w: the fleet already has the unit %s; to add values or IDs, pass only --%s",
+			fleet.ErrInvalid, current.GetUnit().Name, denominationsFlag)
 	}
 	if _, err := current.ProposeValues(unit, denominations, current.ListUnassignedRanges()); err != nil {
 		return nil, err // It needs no server to find.
