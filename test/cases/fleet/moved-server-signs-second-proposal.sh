@@ -5,7 +5,7 @@
 support_directory=$(realpath "$(dirname "$0")/../support")
 lacks_operator_keys=1
 . "$support_directory/earlier_release.bash"
-copy_command=$(sed -n '/^## Register operator keys/,/^## Alerts/p' docs/runbook.md | grep -E '^(cp|sync) ')
+copy_command=$(sed -n '/^## Register operator keys/,/^## Add, renew/p' docs/runbook.md | grep -E '^(cp|sync) ')
 replace_command=$(sed -n '/^## Replace a disk/,/^## Restart/p' docs/runbook.md | grep -F 'signed-')
 # The commands of the move, other than those for systemd and the address, which stays the same here.
 move_commands=$(sed -n '/^## Move a server/,/^### /p' docs/runbook.md | sed -n '/^```sh$/,/^```$/p' | grep -F 'signed-')
