@@ -8,13 +8,24 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: LodestoneMetricsMissing
+        # Service discovery drops the target of a deleted pod, and a wrong target can answer without these metrics.
+        expr: absent(up{job="lodestone"}) or (up{job="lodestone"} == 1 unless on (instance) lodestone_state)
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Prometheus has no server as a target, or a target exports no server's metrics"}
       - alert: LodestoneNoQuorum
-        expr: max(lodestone_peers{condition="serving"} + on (instance) lodestone_state{state="serving"}) < 14
+        # Only a running server exports these series. Without any, at most the servers that are no target serve.
+        expr: >-
+          (max(lodestone_peers{condition="serving"} + on (instance) lodestone_state{state="serving"})
+          or 25 - count(up{job="lodestone"} == 0)) < 14
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} servers serve; payments need 14"}
       - alert: LodestoneManyServersDown
-        expr: max(lodestone_peers{condition="serving"} + on (instance) lodestone_state{state="serving"}) < 19 >= 14
+        expr: >-
+          (max(lodestone_peers{condition="serving"} + on (instance) lodestone_state{state="serving"})
+          or 25 - count(up{job="lodestone"} == 0)) < 19 >= 14
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $value }} servers serve; restore or replace no disk until more return"}
@@ -28,7 +39,9 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} keeps restarting"}
       - alert: LodestoneStorageFault
-        expr: increase(lodestone_checkpoint_failures_total[10m]) > 0 or lodestone_store_damaged == 1
+        expr: >-
+          increase(lodestone_checkpoint_failures_total[10m]) > 0 or lodestone_store_damaged == 1
+          or (lodestone_checkpoint_failures_total > 0 and on (instance) time() - process_start_time_seconds{job="lodestone"} < 600)
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} failed a checkpoint or found damaged data"}
       - alert: LodestoneDiskStalled
@@ -58,6 +71,7 @@ groups:
         # The age is absent before the first snapshot on a disk.
         expr: >-
           lodestone_snapshot_age_seconds > 24 * 3600 or increase(lodestone_snapshot_failures_total[1h]) > 0
+          or (lodestone_snapshot_failures_total > 0 and on (instance) time() - process_start_time_seconds{job="lodestone"} < 3600)
           or (lodestone_snapshot_failures_total and last_over_time(lodestone_snapshot_failures_total[1d] offset 1d)
           unless last_over_time(lodestone_snapshot_age_seconds[1d]))
         labels: {severity: ticket}
@@ -91,7 +105,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} refuses requests because its queues are full"}
       - alert: LodestoneMinting
-        expr: increase(lodestone_mint_votes_total[10m]) > 0
+        # increase() misses the votes between a start and the first scrape.
+        expr: >-
+          increase(lodestone_mint_votes_total[10m]) > 0
+          or (lodestone_mint_votes_total > 0 and on (instance) time() - process_start_time_seconds{job="lodestone"} < 600)
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has voted for new coins: confirm them with the issuer"}
       - alert: LodestoneRelayDegraded
@@ -99,6 +116,12 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The relay {{ $labels.instance }} is down, not ready, or lacks links to many servers"}
+      - alert: LodestoneRelayDisconnected
+        # The relay itself may be no target.
+        expr: lodestone_disconnected_relays > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} relays of {{ $labels.instance }} have lost their link to it"}
       - alert: LodestoneRelayCertificateExpiring
         expr: lodestone_relay_certificate_remaining_seconds < 7 * 86400
         labels: {severity: ticket}

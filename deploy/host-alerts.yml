@@ -4,7 +4,10 @@ groups:
   - name: lodestone-host
     rules:
       - alert: LodestoneHostUnavailable
-        expr: group by (host) (up{job="lodestone-host"}) unless on (host) lodestone_wallet_ready == 1
+        # Service discovery drops the targets of deleted pods.
+        expr: >-
+          (group by (host) (up{job="lodestone-host"}) unless on (host) lodestone_wallet_ready == 1)
+          or absent(up{job="lodestone-host"})
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No daemon of the host {{ $labels.host }} serves"}

@@ -57,7 +57,7 @@ func TestDisksFromARehearsalAffectOnlyTheirOwnServers(t *testing.T) {
 			t.Errorf("server %d has discard cause %q, expected %q", server, cause, expected)
 		}
 	}
-	if output := f.runCommand(cli.ExitOK, "fleet", "status", "--dir", f.Directory); !strings.Contains(output, "Server 7 started on data from another copy of the fleet") {
+	if output := f.runCommand(cli.ExitDegraded, "fleet", "status", "--dir", f.Directory); !strings.Contains(output, "Server 7 started on data from another copy of the fleet") {
 		t.Errorf("fleet status does not name the cause:\n%s", output)
 	}
 }

@@ -5,7 +5,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="lodestone", instance="a"}', values: 1x30}
-      - {series: 'process_start_time_seconds{job="lodestone", instance="a"}', values: 5x30}
+      - {series: 'process_start_time_seconds{job="lodestone", instance="a"}', values: -7200x30}
       - {series: 'lodestone_state{instance="a", state="serving"}', values: 1x30}
       - {series: 'lodestone_state{instance="a", state="catch_up"}', values: 0x30}
       - {series: 'lodestone_peers{instance="a", condition="serving"}', values: 18x30}
@@ -24,6 +24,8 @@ tests:
   - name: a relay without links or with an old certificate raises an alert, and a healthy one none
     interval: 1m
     input_series:
+      - {series: 'up{job="lodestone", instance="a"}', values: 1x30}
+      - {series: 'lodestone_state{instance="a", state="serving"}', values: 1x30}
       - {series: 'lodestone_relay_ready{instance="healthy"}', values: 1x30}
       - {series: 'lodestone_relay_linked_servers{instance="healthy"}', values: 24x30}
       - {series: 'lodestone_relay_certificate_remaining_seconds{instance="healthy"}', values: 700000x30}
@@ -38,6 +40,7 @@ tests:
   - name: 13 serving servers cannot decide a payment
     interval: 1m
     input_series:
+      - {series: 'up{job="lodestone", instance="a"}', values: 1x30}
       - {series: 'lodestone_state{instance="a", state="serving"}', values: 1x30}
       - {series: 'lodestone_peers{instance="a", condition="serving"}', values: 12x30}
     promql_expr_test:
@@ -47,6 +50,7 @@ tests:
   - name: 14 serving servers are a quorum without slack
     interval: 1m
     input_series:
+      - {series: 'up{job="lodestone", instance="a"}', values: 1x30}
       - {series: 'lodestone_state{instance="a", state="serving"}', values: 1x30}
       - {series: 'lodestone_peers{instance="a", condition="serving"}', values: 13x30}
     promql_expr_test:
@@ -56,6 +60,8 @@ tests:
   - name: a day without a first snapshot raises the alert, and a replaced disk gets that day too
     interval: 5m
     input_series:
+      - {series: 'up{job="lodestone", instance="a"}', values: 1x600}
+      - {series: 'lodestone_state{instance="a", state="serving"}', values: 1x600}
       - {series: 'lodestone_snapshot_failures_total{instance="never"}', values: 0x600}
       - {series: 'lodestone_snapshot_failures_total{instance="replaced"}', values: 0x600}
       - {series: 'lodestone_snapshot_age_seconds{instance="replaced"}', values: 100x280 stale}
@@ -66,6 +72,7 @@ tests:
   - name: a stalled disk is not a stuck recovery
     interval: 1m
     input_series:
+      - {series: 'up{job="lodestone", instance="a"}', values: 1x30}
       - {series: 'lodestone_state{instance="a", state="serving"}', values: 0x30}
       - {series: 'lodestone_state{instance="a", state="stalled"}', values: 1x30}
     promql_expr_test:
@@ -118,3 +125,92 @@ tests:
           - {labels: '{alertname="LodestoneDuplicateIdentity"}', value: 1}
           - {labels: '{alertname="LodestoneAddressUnreachable"}', value: 1}
           - {labels: '{alertname="LodestoneSnapshotsFailing"}', value: 2}
+  - name: 12 stopped servers are no quorum, although none exports a metric
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lodestone", instance="0"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="1"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="2"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="3"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="4"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="5"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="6"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="7"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="8"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="9"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="10"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="11"}', values: 0x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="LodestoneNoQuorum"}', value: 1}
+  - name: 7 stopped servers are many
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lodestone", instance="0"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="1"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="2"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="3"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="4"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="5"}', values: 0x5}
+      - {series: 'up{job="lodestone", instance="6"}', values: 0x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="LodestoneServerDown"}', value: 7}
+          - {labels: '{alertname="LodestoneManyServersDown"}', value: 1}
+  - name: one stopped server says nothing of the others
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lodestone", instance="0"}', values: 0x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="LodestoneServerDown"}', value: 1}
+  - name: no target raises an alert
+    interval: 1m
+    input_series: []
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="LodestoneMetricsMissing"}', value: 1}
+  - name: a target without metrics raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lodestone", instance="a"}', values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="LodestoneMetricsMissing"}', value: 1}
+  - name: events before the first scrape raise their alerts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lodestone", instance="a"}', values: 1x5}
+      - {series: 'lodestone_state{instance="a", state="serving"}', values: 1x5}
+      - {series: 'process_start_time_seconds{job="lodestone", instance="a"}', values: 0x5}
+      - {series: 'lodestone_mint_votes_total{instance="a"}', values: 9x5}
+      - {series: 'lodestone_checkpoint_failures_total{instance="a"}', values: 1x5}
+      - {series: 'lodestone_snapshot_failures_total{instance="a"}', values: 1x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="LodestoneMinting"}', value: 1}
+          - {labels: '{alertname="LodestoneStorageFault"}', value: 1}
+          - {labels: '{alertname="LodestoneSnapshotsFailing"}', value: 1}
+  - name: a server reports a relay that is no target
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lodestone", instance="a"}', values: 1x15}
+      - {series: 'lodestone_state{instance="a", state="serving"}', values: 1x15}
+      - {series: 'lodestone_disconnected_relays{instance="a"}', values: 1x15}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="LodestoneRelayDisconnected"}', value: 1}

@@ -64,6 +64,8 @@ tests:
   - name: a daemon keeps losing its lease
     interval: 1m
     input_series:
+      - &target {series: 'up{job="lodestone-host", host="healthy", instance="z"}', values: 1x120}
+      - &ready {series: 'lodestone_wallet_ready{host="healthy", instance="z"}', values: 1x120}
       - {series: 'lodestone_wallet_ready{host="main", instance="a"}', values: 1x24 0 1 0 1 0 1}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -73,6 +75,8 @@ tests:
   - name: a daemon keeps restarting
     interval: 1m
     input_series:
+      - *target
+      - *ready
       - {series: 'process_start_time_seconds{job="lodestone-host", instance="a"}', values: 0+60x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -82,6 +86,8 @@ tests:
   - name: lost commits and damage
     interval: 1m
     input_series:
+      - *target
+      - *ready
       - {series: 'lodestone_wallet_tokens_suspended{host="main", instance="a"}', values: 1x30}
       - {series: 'lodestone_wallet_open_gaps{host="main", instance="a"}', values: 7x30}
       - {series: 'lodestone_wallet_damaged_wallets{host="main", instance="a"}', values: 1x30}
@@ -95,6 +101,8 @@ tests:
   - name: few payments fail beside many other requests
     interval: 1m
     input_series:
+      - *target
+      - *ready
       - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/balance", code="ok"}', values: 0+1000x30}
       - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/send", code="ok"}', values: 0+9x30}
       - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/receive", code="no_quorum"}', values: 0+1x30}
@@ -106,6 +114,8 @@ tests:
   - name: transfers do not finish
     interval: 1m
     input_series:
+      - *target
+      - *ready
       - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/transfer", code="transfer_unfinished"}', values: 0+9x30}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -115,6 +125,8 @@ tests:
   - name: the ready daemon cannot read
     interval: 1m
     input_series:
+      - *target
+      - *ready
       - {series: 'lodestone_wallet_ready{host="main", instance="a"}', values: 1x30}
       - {series: 'lodestone_wallet_requests_total{host="main", instance="a", route="/wallets/{wallet}/v1/send", code="unavailable"}', values: 0+9x30}
     promql_expr_test:
@@ -125,6 +137,8 @@ tests:
   - name: 2% of the receives are slow
     interval: 1m
     input_series:
+      - *target
+      - *ready
       - {series: 'lodestone_wallet_request_duration_seconds_bucket{host="main", instance="a", route="/v1/receive", le="2.048"}', values: 0+980x30}
       - {series: 'lodestone_wallet_request_duration_seconds_bucket{host="main", instance="a", route="/v1/receive", le="4.096"}', values: 0+1000x30}
       - {series: 'lodestone_wallet_request_duration_seconds_bucket{host="main", instance="a", route="/v1/receive", le="+Inf"}', values: 0+1000x30}
@@ -136,6 +150,8 @@ tests:
   - name: coins stay suspect
     interval: 1m
     input_series:
+      - *target
+      - *ready
       - {series: 'lodestone_wallet_suspect_coins{host="main", instance="a"}', values: 50x90}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -145,6 +161,8 @@ tests:
   - name: the receiver fails
     interval: 1m
     input_series:
+      - *target
+      - *ready
       - {series: 'lodestone_wallet_undelivered_events{host="main", instance="a"}', values: 1+1x30}
       - {series: 'lodestone_wallet_webhook_attempts_total{host="main", instance="a", result="ok"}', values: 4x30}
       - {series: 'lodestone_wallet_webhook_attempts_total{host="main", instance="a", result="failed"}', values: 0+1x30}
@@ -153,3 +171,10 @@ tests:
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="LodestoneHostWebhookStalled"}', value: 1}
+  - name: no daemon is a target
+    interval: 1m
+    input_series: []
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="LodestoneHostUnavailable"}', value: 1}]

@@ -47,8 +47,8 @@ func (p *process) isInRepairStorm() bool {
 func (p *process) runCheckpoints(ctx context.Context, coins *store.Store, requests <-chan struct{}) {
 	for waitForValue(ctx, requests) {
 		tuneHeap(coins.BlockCount())
-		if err := coins.FinishArchive(); err != nil {
-			p.metrics.CheckpointFailures.Inc()
+		err := coins.FinishArchive()
+		if p.recordCheckpoint(err); err != nil {
 			p.Logger.Error("cannot archive the discarded data; checkpoints fail until then", "error", err)
 		}
 		if coins.NeedsCheckpoint() {
@@ -57,13 +57,20 @@ func (p *process) runCheckpoints(ctx context.Context, coins *store.Store, reques
 		for delay := time.Duration(0); coins.NeedsCheckpoint() && waitForValue(ctx, time.After(delay)); delay = checkpointRetryDelay {
 			start := time.Now()
 			if err := coins.Checkpoint(ctx); err == nil {
+				p.recordCheckpoint(nil)
 				p.Logger.Info("checkpoint written", "seconds", time.Since(start).Seconds())
 				break
 			} else if ctx.Err() == nil {
-				p.metrics.CheckpointFailures.Inc()
+				p.recordCheckpoint(err)
 				p.Logger.Error("checkpoint failed; the log grows until one succeeds", "error", err)
 			}
 		}
+	}
+}
+
+func (p *process) recordCheckpoint(err error) {
+	if p.health.isCheckpointFailing.Store(err != nil); err != nil {
+		p.metrics.CheckpointFailures.Inc()
 	}
 }
 

@@ -83,6 +83,7 @@ type process struct {
 	stop      context.CancelCauseFunc
 	selfCheck atomic.Pointer[monitor.Probe]
 	health    health
+	ownRelays ownRelays
 	// statusHandler serves the status address and the control socket.
 	statusHandler   http.Handler
 	listenAddresses listenAddresses
@@ -198,7 +199,7 @@ func (p *process) runStore(ctx context.Context, coins *store.Store) error {
 // runNode connects a Node on coins to the network and runs it until ctx ends or a sync fails.
 func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 	if damage := coins.GetDamage(); damage != nil {
-		p.metrics.StoreDamaged.Set(1)
+		p.health.isStoreDamaged.Store(true)
 		p.Logger.Warn("dropped damaged data; recovering it from peers", "error", damage)
 	}
 	running := &runningNode{store: coins, flushRequests: make(chan struct{}, 1), activity: make(chan struct{}, 1)}

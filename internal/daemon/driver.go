@@ -9,6 +9,7 @@ import (
 
 	"example.com/lodestone/fleet"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/transport"
@@ -70,7 +71,11 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 	loops.Go(func() { p.runSelfChecks(ctx) })
 	loops.Go(func() { p.runDiskProbes(ctx, running.store) })
 	loops.Go(func() { p.runHealthChecks(ctx, running) })
-	loops.Go(func() { p.pollSuccessions(ctx, running.peers) })
+	loops.Go(func() { p.watchRevocations(ctx) })
+	loops.Go(func() {
+		getLinked := func() quorum.Set { return running.peers.GetConnectedPeers().With(p.self) }
+		pollSuccessions(ctx, p.tracker, getLinked, p.handleSuccession)
+	})
 	if p.FleetPath != "" {
 		loops.Go(func() { p.tracker.WatchFile(ctx) })
 	}

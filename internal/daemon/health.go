@@ -21,13 +21,15 @@ const (
 	diskProbeInterval = 10 * time.Second
 )
 
-// health holds boot-clock times that a Node, which sees neither its syncs nor its pauses, cannot report.
+// health holds the faults and boot-clock times that a Node, which sees neither its syncs nor its pauses, cannot report.
 type health struct {
 	// commitStartedAt is 0 between commits, and probeStartedAt between probes of the disk.
 	commitStartedAt, probeStartedAt atomic.Int64
 	// The server has heard a quorum at every check from contactStartedAt to contactCheckedAt.
 	contactStartedAt, contactCheckedAt atomic.Int64
 	snapshotAge                        timedRead[float64]
+	// These are the fields of monitor.Status with the same names.
+	isStoreDamaged, isCheckpointFailing atomic.Bool
 }
 
 func (h *health) isStalled(now time.Duration) bool {

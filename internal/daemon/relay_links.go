@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"example.com/lodestone/fleet"
@@ -21,6 +22,8 @@ type relayLinkHandler struct {
 	verifiedIn *fleet.Fleet
 	// revocationCheckAt is the boot-clock time from which the next message needs a check for a revocation.
 	revocationCheckAt time.Duration
+	// renewalAllowedAt is the boot-clock time from which the relay may send its next renewal.
+	renewalAllowedAt time.Duration
 }
 
 // acceptRelay implements transport.RelayAcceptor.
@@ -35,6 +38,9 @@ func (p *process) acceptRelay(
 	handler.verifiedIn = p.tracker.GetFleet()
 	if err := handler.verifiedIn.VerifyRelay(certificate, key, p.WallClock()); err != nil {
 		return nil, err
+	}
+	if certificate.Server == p.self {
+		p.ownRelays.recordContact(certificate, readBootClock())
 	}
 	if err := handler.checkRevocation(); err != nil {
 		return nil, err
@@ -68,6 +74,45 @@ func (h *relayLinkHandler) HandleMessages(messages [][]byte) error {
 	}
 	h.RelayLink.HandleMessages(messages)
 	return nil
+}
+
+// HandleRenewal adopts a valid certificate for the same relay. After an error the relay connects again, with its latest one.
+func (h *relayLinkHandler) HandleRenewal(text []byte) error {
+	// A verification is outside the link's budget of work.
+	now := readBootClock()
+	if now < h.renewalAllowedAt {
+		return errors.New("the relay renews its certificate too often")
+	}
+	h.renewalAllowedAt = now + certificateCheckInterval/2
+	next, err := fleet.ParseRelayCertificate(text)
+	if err != nil {
+		return err
+	}
+	current := h.process.tracker.GetFleet()
+	if err := verifyRenewal(current, h.certificate, next, h.process.WallClock()); err != nil {
+		return err
+	}
+	h.certificate, h.verifiedIn = next, current
+	h.SetExpiry(next.Expiry.UTC())
+	if next.Server == h.process.self {
+		h.process.ownRelays.recordContact(next, now)
+	}
+	return nil
+}
+
+// HandleStop makes the server forget the relay, which its operator has removed or will start again.
+func (h *relayLinkHandler) HandleStop() {
+	if h.certificate.Server == h.process.self {
+		h.process.ownRelays.remove(h.certificate.Key)
+	}
+}
+
+// verifyRenewal returns an error unless next is valid at now, and is for the relay of current.
+func verifyRenewal(description *fleet.Fleet, current, next *fleet.RelayCertificate, now time.Time) error {
+	if next.Server != current.Server || next.Address != current.Address || next.StatusAddress != current.StatusAddress {
+		return errors.New("the certificate names another server or other addresses; restart the relay to use it")
+	}
+	return description.VerifyRelay(next, current.Key, now)
 }
 
 // checkRevocation looks for a revocation of the relay's key once per certificateCheckInterval.

@@ -16,6 +16,7 @@ import (
 	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/monitor"
 	"example.com/lodestone/internal/protocol/coin"
+	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/server"
 	"example.com/lodestone/internal/server/relay"
 	"example.com/lodestone/internal/server/relaynode"
@@ -26,6 +27,8 @@ import (
 const (
 	// certificateCheckInterval is how often a relay looks for a renewed certificate, and verifies its own.
 	certificateCheckInterval = time.Second
+	// stopAnnouncementTimeout bounds the wait for the server to take note of an orderly stop.
+	stopAnnouncementTimeout = 5 * time.Second
 	// A relay ticks at idleRelayTickInterval after idleRelayDelay without a repair.
 	idleRelayTickInterval, idleRelayDelay = 50 * time.Millisecond, time.Second
 )
@@ -55,11 +58,17 @@ type RelayHandler interface {
 	HandleServerMessages(from coin.ServerIndex, messages [][]byte)
 }
 
+// encodedCertificate keeps the text of a certificate, which each write to a server reads.
+type encodedCertificate struct {
+	*fleet.RelayCertificate
+	text []byte
+}
+
 // relayProcess is the state of one call of RunRelay. It is the Driver of its Node.
 type relayProcess struct {
 	RelayOptions
 	startedAt   time.Duration
-	certificate atomic.Pointer[fleet.RelayCertificate]
+	certificate atomic.Pointer[encodedCertificate]
 	tracker     *fleetwatch.Tracker
 	wallets     *transport.Listener
 	links       *transport.ServerLinks
@@ -88,7 +97,7 @@ func RunRelay(ctx context.Context, options RelayOptions) error {
 	}
 	p := &relayProcess{RelayOptions: options, startedAt: readBootClock(), activity: make(chan struct{}, 1)}
 	p.Logger = limitLogger(cmp.Or(p.Logger, slog.New(slog.DiscardHandler))).With("server", certificate.Server)
-	p.certificate.Store(certificate)
+	p.certificate.Store(&encodedCertificate{certificate, certificate.Encode()})
 	p.tracker = fleetwatch.NewTracker(p.FleetPath, p.Fleet, p.Logger, func(*fleet.Fleet) {})
 	tuneGarbageCollector()
 	return p.run(ctx, certificate)
@@ -107,7 +116,7 @@ func (p *relayProcess) run(ctx context.Context, certificate *fleet.RelayCertific
 	p.links, err = transport.NewServerLinks(transport.ServerLinkConfig{
 		Fleet: p.Fleet.ID, SigningKey: p.Key, ServerCount: len(p.Fleet.Servers), Logger: p.Logger,
 		GetServer: p.getServer, HandleSuccession: p.handleSuccession,
-		GetCertificate: func() []byte { return p.certificate.Load().Encode() },
+		GetCertificate: func() []byte { return p.certificate.Load().text },
 	})
 	if err != nil {
 		return err
@@ -140,6 +149,9 @@ func (p *relayProcess) run(ctx context.Context, certificate *fleet.RelayCertific
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	loops.Go(func() { p.runTicks(ctx) })
+	loops.Go(func() {
+		pollSuccessions(ctx, p.tracker, func() quorum.Set { return p.node.GetStatus().Linked }, p.handleSuccession)
+	})
 	if p.FleetPath != "" {
 		loops.Go(func() { p.tracker.WatchFile(ctx) })
 	}
@@ -148,6 +160,7 @@ func (p *relayProcess) run(ctx context.Context, certificate *fleet.RelayCertific
 			return err
 		}
 	}
+	p.links.AnnounceStop(certificate.Server, stopAnnouncementTimeout)
 	p.Logger.Info("stopped")
 	return nil
 }
@@ -180,23 +193,19 @@ func (p *relayProcess) runTicks(ctx context.Context) {
 }
 
 // checkCertificate adopts a valid renewal, and returns an error once the relay's certificate is not valid.
-// The servers ask for the renewal when the earlier certificate expires.
+// Each link carries the renewal with its next message.
 func (p *relayProcess) checkCertificate() error {
-	current, description, now := p.certificate.Load(), p.tracker.GetFleet(), time.Now()
+	current, description, now := p.certificate.Load().RelayCertificate, p.tracker.GetFleet(), time.Now()
 	currentError := description.VerifyRelay(current, current.Key, now)
 	next, err := p.LoadCertificate()
 	if err != nil || currentError == nil && next.Expiry.Equal(current.Expiry) {
 		return currentError
 	}
-	err = description.VerifyRelay(next, current.Key, now)
-	if next.Server != current.Server || next.Address != current.Address || next.StatusAddress != current.StatusAddress {
-		err = errors.New("it names another server or other addresses; restart the relay to use it")
-	}
-	if err != nil {
+	if err := verifyRenewal(description, current, next, now); err != nil {
 		p.Logger.Warn("the certificate file is not in use", "error", err)
 		return currentError
 	}
-	p.certificate.Store(next)
+	p.certificate.Store(&encodedCertificate{next, next.Encode()})
 	p.Logger.Info("adopted a renewed certificate", "certificate_expiry", next.Expiry.UTC())
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"example.com/lodestone/internal/daemon"
 	"example.com/lodestone/internal/localfleet"
 	"example.com/lodestone/internal/monitor"
+	"example.com/lodestone/internal/serverdir"
 )
 
 // waitForRelayExpiry waits until the server of options lists one relay with expiry, or none if that is zero.
@@ -63,7 +66,64 @@ func TestServerDropsARelayAtItsExpiryAndAcceptsTheRenewal(t *testing.T) {
 		requireNoError(t, <-result)
 	}()
 	waitForRelayExpiry(t, options, expiry)
+	waitForRelayExpiry(t, options, certify(time.Now(), 90*time.Minute)) // The open link carries this renewal.
 	clockLead.Store(int64(2 * time.Hour))
 	waitForRelayExpiry(t, options, time.Time{})
 	waitForRelayExpiry(t, options, certify(time.Now(), 3*time.Hour))
+}
+
+// buildRelayOptions returns a relay of the server of options.
+func buildRelayOptions(t *testing.T, options daemon.Options) (daemon.RelayOptions, fleet.Relay) {
+	port, err := localfleet.ReservePorts()
+	requireNoError(t, err)
+	address, key := fmt.Sprint("127.0.0.1:", port), fleet.GenerateRelayKey()
+	relay, err := fleet.ParseRelay(address, address, fleet.GetPublicKey(key))
+	requireNoError(t, err)
+	certificate, err := options.Fleet.CertifyRelay(relay, options.Identity, time.Now(), time.Hour)
+	requireNoError(t, err)
+	return daemon.RelayOptions{
+		Fleet: options.Fleet, Key: key, LoadCertificate: func() (*fleet.RelayCertificate, error) { return certificate, nil },
+	}, relay
+}
+
+func waitForRelayStates(t *testing.T, options daemon.Options, expected ...string) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); ; time.Sleep(10 * time.Millisecond) {
+		status := waitForState(t, options, monitor.StateIncarnation)
+		actual := slices.Repeat([]string{"linked"}, len(status.Node.Relays))
+		for _, relay := range status.DisconnectedRelays {
+			actual = append(actual, relay.GetState())
+		}
+		if slices.Equal(actual, expected) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the server's relays are %q, expected %q", actual, expected)
+		}
+	}
+}
+
+func TestServerReportsARelayUntilItsOrderlyStop(t *testing.T) {
+	options := createFleet(t)[3]
+	options.Directory = t.TempDir()
+	var clockLead atomic.Int64
+	options.WallClock = func() time.Time { return time.Now().Add(time.Duration(clockLead.Load())) }
+	startServer(t, options)
+	relayOptions, relay := buildRelayOptions(t, options)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- daemon.RunRelay(ctx, relayOptions) }()
+	waitForRelayStates(t, options, "linked")
+	clockLead.Store(int64(2 * time.Hour))
+	waitForRelayStates(t, options, "disconnected")
+	clockLead.Store(0)
+	waitForRelayStates(t, options, "linked")
+	requireNoError(t, serverdir.RevokeRelay(options.Directory, relay))
+	waitForRelayStates(t, options, "revoked")
+	requireNoError(t, os.Remove(serverdir.GetRevocationPath(options.Directory, relay.Key)))
+	waitForRelayStates(t, options, "linked")
+	cancel()
+	requireNoError(t, <-result)
+	waitForRelayStates(t, options)
 }

@@ -68,7 +68,7 @@ func (p *process) writeSnapshot(request SnapshotRequest) (path string, err error
 	}
 	switch {
 	case errors.Is(err, store.ErrDamaged):
-		p.metrics.StoreDamaged.Set(1)
+		p.health.isStoreDamaged.Store(true)
 		signal(running.activity) // An active period ends with a checkpoint, if one is due.
 		return "", fmt.Errorf("%w; the server now rewrites its files from memory; check the disks, and try again", err)
 	case slices.ContainsFunc([]error{fs.ErrPermission, syscall.EROFS}, func(cause error) bool { return errors.Is(err, cause) }):

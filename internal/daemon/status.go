@@ -77,10 +77,12 @@ func (p *process) buildStatus() *monitor.Status {
 		Fleet: fmt.Sprintf("%x", p.Fleet.ID), Server: int(p.self), Version: getVersion(), State: monitor.StateLoading,
 		Time: p.WallClock(), UptimeSeconds: (readBootClock() - p.startedAt).Seconds(), ProcessID: os.Getpid(),
 		SnapshotAgeSeconds: p.health.snapshotAge.get(p.readSnapshotAge), WireVersion: wire.Version, FleetSequence: p.tracker.GetFleet().GetSequence(),
+		IsStoreDamaged: p.health.isStoreDamaged.Load(), IsCheckpointFailing: p.health.isCheckpointFailing.Load(),
 	}
 	status.CPUSeconds, status.PeakRSSBytes = readResourceUsage()
 	if running := p.running.Load(); running != nil {
 		status.Node = running.node.GetStatus()
+		status.DisconnectedRelays = p.ownRelays.describeDisconnected(status.Node.Relays)
 		status.SetLatestIncarnations(running.node.GetIncarnationSet())
 		status.State = monitor.State(status.Node.Phase.String())
 		if p.health.isStalled(readBootClock()) {

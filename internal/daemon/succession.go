@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/lodestone/fleet"
+	"example.com/lodestone/internal/fleetwatch"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/transport"
@@ -49,28 +50,32 @@ func (p *process) handleSuccession(peer coin.ServerIndex, text []byte) {
 	}
 }
 
-// pollSuccessions asks the peers without a link, in turn, for the next succession, until ctx ends. A replaced server learns
-// of its replacement only so, since the peers that know of it refuse its key. A succession needs 19 signatures, whoever sends it.
-func (p *process) pollSuccessions(ctx context.Context, peers *transport.Peers) {
+// pollSuccessions asks the servers without a link, in turn, for the next succession, until ctx ends. A replaced server or its relay
+// learns of the replacement only so, since the servers that know of it refuse the link. A succession needs 19 signatures, whoever sends it.
+func pollSuccessions(
+	ctx context.Context, tracker *fleetwatch.Tracker, getLinked func() quorum.Set, handle func(coin.ServerIndex, []byte),
+) {
 	ticker := time.NewTicker(successionPollInterval)
 	defer ticker.Stop()
 	for pollCount := 0; waitForValue(ctx, ticker.C); pollCount++ {
-		unlinked := slices.Collect((p.tracker.GetFleet().Size().All().Without(p.self) &^ peers.GetConnectedPeers()).Members())
+		unlinked := slices.Collect((tracker.GetFleet().Size().All() &^ getLinked()).Members())
 		if len(unlinked) > 0 {
-			p.downloadSuccessions(ctx, unlinked[pollCount%len(unlinked)])
+			downloadSuccessions(ctx, tracker, unlinked[pollCount%len(unlinked)], handle)
 		}
 	}
 }
 
-// downloadSuccessions adopts the successions that peer has and this server lacks.
-func (p *process) downloadSuccessions(ctx context.Context, peer coin.ServerIndex) {
-	for sequence := p.tracker.GetFleet().GetSequence() + 1; sequence <= math.MaxUint8; sequence++ {
-		address := p.tracker.GetFleet().Servers[peer].Address
+// downloadSuccessions passes the successions that peer has and tracker lacks to handle, which adopts the valid ones.
+func downloadSuccessions(
+	ctx context.Context, tracker *fleetwatch.Tracker, peer coin.ServerIndex, handle func(coin.ServerIndex, []byte),
+) {
+	for sequence := tracker.GetFleet().GetSequence() + 1; sequence <= math.MaxUint8; sequence++ {
+		address := tracker.GetFleet().Servers[peer].Address
 		text, err := transport.FetchSuccession(ctx, address, uint8(sequence), successionDownloadTimeout)
 		if err != nil || len(text) == 0 {
 			return
 		}
-		if p.handleSuccession(peer, text); p.tracker.GetFleet().GetSequence() < sequence {
+		if handle(peer, text); tracker.GetFleet().GetSequence() < sequence {
 			return
 		}
 	}

@@ -12,13 +12,14 @@ import (
 	"example.com/lodestone/internal/migrate/votes"
 	"example.com/lodestone/internal/protocol/replica"
 	"example.com/lodestone/internal/server/membership"
-	"example.com/lodestone/internal/server/relaytable"
-	"example.com/lodestone/internal/wire"
 )
 
 // ReturnDuration is how long after its return a server that lacks records, or still gains them, counts as behind.
 // Later, transfers in progress explain a difference that does not last.
 const ReturnDuration = 15 * time.Second
+
+// maxSnapshotAge is the threshold of the alert LodestoneSnapshotsFailing.
+const maxSnapshotAge = 24 * time.Hour
 
 // ServerSummary is one row of a FleetStatus.
 type ServerSummary struct {
@@ -60,12 +61,16 @@ type ServerSummary struct {
 	DuplicateHosts []string `json:"duplicate_hosts,omitempty"`
 	// IsBehind means that the server has yet to learn of transfers that it missed.
 	IsBehind bool `json:"is_behind,omitempty"`
-	// Relays describes the separate relays of the server that are linked to it.
-	Relays []relaytable.Description `json:"relays,omitempty"`
+	// IsStoreDamaged and IsCheckpointFailing are those of the server's Status.
+	IsStoreDamaged      bool `json:"is_store_damaged,omitempty"`
+	IsCheckpointFailing bool `json:"is_checkpoint_failing,omitempty"`
+	// Relays describes the separate relays of the server, the linked ones first.
+	Relays []RelaySummary `json:"relays,omitempty"`
 
 	acceptedFixes            uint64
 	generationSum, voteCount int64
 	hasJustReturned          bool
+	hasOldSnapshot           bool
 	// isConnecting means that any lack of LivePeers is too recent to report.
 	isConnecting bool
 }
@@ -152,7 +157,9 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		node := &status.Node
 		s.WireVersion, s.FleetSequence = status.WireVersion, status.FleetSequence
 		s.generationSum, s.voteCount = node.Coins.GenerationSum, int64(node.Coins.Votes)
-		s.UnservedIPs, s.Relays = status.UnservedIPs, node.Relays[:min(len(node.Relays), wire.MaxRelaysPerServer)]
+		s.UnservedIPs, s.Relays = status.UnservedIPs, status.listRelays()
+		s.IsStoreDamaged, s.IsCheckpointFailing = status.IsStoreDamaged, status.IsCheckpointFailing
+		s.hasOldSnapshot = status.SnapshotAgeSeconds != nil && *status.SnapshotAgeSeconds > maxSnapshotAge.Seconds()
 		s.hasJustReturned = status.ContactSeconds < ReturnDuration.Seconds()
 		s.State, s.Version, s.UptimeSeconds, s.AddressError = status.State, status.Version, status.UptimeSeconds, status.AddressError
 		s.Epoch, s.LivePeers = fmt.Sprintf("%016x", node.Epoch), node.LivePeers.Len()

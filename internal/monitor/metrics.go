@@ -28,8 +28,6 @@ type Metrics struct {
 	CheckpointFailures prometheus.Counter
 	// SnapshotFailures counts snapshot requests that returned an error.
 	SnapshotFailures prometheus.Counter
-	// StoreDamaged is 1 if this process dropped damaged data when it started, or a snapshot found some.
-	StoreDamaged prometheus.Gauge
 
 	ticketAge   prometheus.Histogram
 	peerLatency *prometheus.HistogramVec
@@ -51,9 +49,6 @@ func NewMetrics() *Metrics {
 		}),
 		SnapshotFailures: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "snapshot_failures_total", Help: "Snapshot requests that failed.",
-		}),
-		StoreDamaged: prometheus.NewGauge(prometheus.GaugeOpts{
-			Name: metricPrefix + "store_damaged", Help: "1 if this process found damaged data at start or in a snapshot.",
 		}),
 		ticketAge: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "ticket_age_seconds", Help: "Age of the oldest ticket of each accepted fix.",
@@ -86,7 +81,7 @@ func (m *Metrics) newRegistry(getStatus func() *Status) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(buildinfo.NewCollector())
 	registry.MustRegister(
-		m.SyncDuration, m.CheckpointFailures, m.SnapshotFailures, m.StoreDamaged, m.ticketAge, m.peerLatency,
+		m.SyncDuration, m.CheckpointFailures, m.SnapshotFailures, m.ticketAge, m.peerLatency,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
 			status := getStatus()
@@ -133,6 +128,12 @@ func collectGauges(output chan<- prometheus.Metric, status *Status) {
 	collect("subscribers", "Wallets subscribed to notices.", float64(node.Gateway.Subscribers))
 	collect("relay_links", "Linked separate relays of all operators.", float64(node.RelayLinks))
 	collect("ready_relays", "Separate relays to which this server refers wallets.", float64(status.countReadyRelays()))
+	collect("disconnected_relays", "Separate relays of this server that have lost their link.", float64(len(status.DisconnectedRelays)))
+	damage := 0.0
+	if status.IsStoreDamaged {
+		damage = 1
+	}
+	collect("store_damaged", "1 if this process found damaged data at start or in a snapshot.", damage)
 	collect("wallet_streams", "Open TCP connections of wallets.", float64(status.WalletStreams))
 	collect("peer_queue_bytes", "Bytes that the peer links have yet to write.", float64(status.PeerQueueBytes))
 	collect("address_unreachable", "1 if peers cannot connect to this server's published addresses.", float64(min(len(status.AddressError), 1)))

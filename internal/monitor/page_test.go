@@ -62,15 +62,19 @@ func TestPageInBrowser(t *testing.T) {
 	}{
 		{"healthy", func(*testing.T, *pageTest) {}, []string{`"good">Healthy`, `"serving">25 of 25`, `id="stale" class="bad" hidden`}},
 		{"relays", func(_ *testing.T, p *pageTest) {
-			address := netip.MustParseAddrPort("192.0.2.17:7400")
+			address, expiry := netip.MustParseAddrPort("192.0.2.17:7400"), time.Now().Add(fleet.DefaultRelayCertificateLifetime)
 			p.servers[3].update(func() {
 				p.servers[3].status.Node.Relays = []relaytable.Description{
-					{Address: address, IsReady: true, Subscribers: 1200, LinkedServers: 25}, {Address: address},
+					{Address: address, IsReady: true, Subscribers: 1200, LinkedServers: 25, Expiry: expiry}, {Address: address, Expiry: expiry},
+				}
+				p.servers[3].status.DisconnectedRelays = []RelaySummary{
+					{Description: relaytable.Description{Address: address, Expiry: expiry}, IsDisconnected: true},
 				}
 			})
 		}, []string{
 			`id="relay-section">`, `"good">Server 3: 192.0.2.17:7400 is ready, with 1,200 subscribers and 25 links`,
-			`"warning">Server 3: [^<]* is not ready`,
+			`"warning">Server 3: [^<]* is not ready`, `"warning">Server 3: [^<]* is disconnected`,
+			"!Healthy", `"warning">Disconnected relays`,
 		}},
 		{"fenced", func(_ *testing.T, p *pageTest) { putCoins(p.servers[3:5], 0, 3, buildState(true, true)) },
 			[]string{"!Healthy", `"warning">Fenced coins`, `"fenced">3<`, "3 fenced"}},

@@ -62,6 +62,15 @@ func listProblems(status *FleetStatus) []Problem {
 	if stalled := status.ListServers(func(server ServerSummary) bool { return server.State == StateStalled }); len(stalled) > 0 {
 		addCritical("Stalled disks, whose syncs do not return: servers %v", stalled)
 	}
+	if indexes := status.ListServers(func(server ServerSummary) bool { return server.IsStoreDamaged }); len(indexes) > 0 {
+		addCritical("Servers %v have found damaged data: check their disks, then restart them", indexes)
+	}
+	if indexes := status.ListServers(func(server ServerSummary) bool { return server.IsCheckpointFailing }); len(indexes) > 0 {
+		addCritical("Servers %v cannot write a checkpoint, so their logs grow: check their free space", indexes)
+	}
+	if indexes := status.ListServers(func(server ServerSummary) bool { return server.hasOldSnapshot }); len(indexes) > 0 {
+		addWarning("Servers %v have written no snapshot for a day", indexes)
+	}
 	if index := slices.IndexFunc(status.Servers, func(server ServerSummary) bool {
 		return server.lacksPeers(status.ServingCount) && !server.isConnecting
 	}); index >= 0 {
@@ -74,7 +83,7 @@ func listProblems(status *FleetStatus) []Problem {
 			addCritical("Several processes run with the identity of server %d, at %.200q: stop all but one", server.Server, strings.Join(server.DuplicateHosts, ", "))
 		}
 		if server.HadForeignDisk {
-			addWarning("Server %d started on data from another copy of the fleet, such as a rehearsal, and discarded it: check its snapshots, then restart it", server.Server)
+			addCritical("Server %d started on data from another copy of the fleet, such as a rehearsal, and discarded it: check its snapshots, then restart it", server.Server)
 		}
 		if len(server.UnservedIPs) > 0 {
 			addWarning("Server %d does not answer at %.200q, which its host name has and its machine lacks: "+
@@ -88,11 +97,15 @@ func listProblems(status *FleetStatus) []Problem {
 		addCritical("Rollback bound exceeded: start all servers, and restore none")
 	} else if index := slices.IndexFunc(status.Servers, func(server ServerSummary) bool { return server.HasConflict }); index >= 0 {
 		addCritical("Servers disagree on a coin's owner: the log of server %d names them", index)
+	} else if indexes := status.ListServers(func(server ServerSummary) bool { return server.RollbackConflicts > 0 }); len(indexes) > 0 {
+		addCritical("Servers %v have found conflicting records of a coin: read their logs, then restart them", indexes)
 	}
 	if status.FencedCoins > 0 {
 		addWarning("Fenced coins, which recovery has not cleared: %d; 'fleet fenced' lists them", status.FencedCoins)
 	}
-	if status.FracturedCoins > 0 {
+	if status.FracturedCoins > 0 && status.ServingCount < status.Quorum {
+		addWarning("Fractured coins, which heal when their wallets are online and %d servers serve: %d", status.Quorum, status.FracturedCoins)
+	} else if status.FracturedCoins > 0 {
 		addWarning("Fractured coins, which stay spendable and heal when their wallets are online: %d; "+
 			"the fewest ANs are %d", status.FracturedCoins, status.FewestANs)
 	}
@@ -100,6 +113,9 @@ func listProblems(status *FleetStatus) []Problem {
 		addWarning("Servers %v are still learning which transfers they missed, so the counts of coins are lower bounds", behind)
 	} else if !status.IsComplete && status.ServingCount == len(status.Servers) {
 		addWarning("A server's list of coins did not arrive, so the counts of coins are lower bounds")
+	}
+	for _, line := range listRelayProblems(status) {
+		addWarning("%s", line)
 	}
 	return append(critical, others...)
 }

@@ -63,6 +63,7 @@ func (s *Sampler) Sample(ctx context.Context, description *fleet.Fleet, timeout 
 	s.countCoins(status)
 	s.countDuration, s.sampledAt = time.Since(start), time.Now()
 	s.History.add(status)
+	markRelayProblems(status)
 	status.Problems = listProblems(status)
 	return status
 }

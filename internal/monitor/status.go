@@ -67,6 +67,12 @@ type Status struct {
 	ContactSeconds float64 `json:"contact_seconds"`
 	// SnapshotAgeSeconds is nil if no snapshot of the data directory was ever written.
 	SnapshotAgeSeconds *float64 `json:"snapshot_age_seconds,omitempty"`
+	// IsStoreDamaged means that this process dropped damaged data when it started, or that a snapshot found some.
+	IsStoreDamaged bool `json:"is_store_damaged,omitempty"`
+	// IsCheckpointFailing means that the latest checkpoint has failed.
+	IsCheckpointFailing bool `json:"is_checkpoint_failing,omitempty"`
+	// DisconnectedRelays are the server's relays that have connected to this process, lack a link, and announced no stop.
+	DisconnectedRelays []RelaySummary `json:"disconnected_relays,omitempty"`
 	// AddressError says why peers cannot connect to the server's published addresses.
 	AddressError string `json:"address_error,omitempty"`
 	// UnservedIPs holds the addresses of the server's host name that its machine lacks.

@@ -1,6 +1,10 @@
 package server
 
-import "example.com/lodestone/internal/server/relaytable"
+import (
+	"time"
+
+	"example.com/lodestone/internal/server/relaytable"
+)
 
 // RelayLink is the link of one separate relay to a Node.
 type RelayLink struct {
@@ -22,6 +26,9 @@ func (n *Node) AddRelay(connection relaytable.Connection) (*RelayLink, error) {
 func (l *RelayLink) HandleMessages(messages [][]byte) {
 	l.node.frontend.HandleRelayMessages(l.link, messages)
 }
+
+// SetExpiry follows a renewal of the certificate, which the driver has verified.
+func (l *RelayLink) SetExpiry(expiry time.Time) { l.node.relays.SetExpiry(l.link, expiry) }
 
 // Close follows the end of the connection.
 func (l *RelayLink) Close() { l.node.relays.RemoveLink(l.link) }

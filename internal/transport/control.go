@@ -20,6 +20,9 @@ const (
 	// text, or none if the server lacks it. A peer link carries such answers unasked.
 	kindSuccessionRequest = 4
 	kindSuccession        = 5
+	// On its link to a server, a separate relay sends each renewed certificate, and announces an orderly stop.
+	kindRelayCertificate = 6
+	kindRelayStop        = 7
 
 	controlHeaderSize = 2
 )

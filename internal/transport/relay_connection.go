@@ -27,16 +27,20 @@ const (
 	relayIdleTimeout = 10 * time.Second
 )
 
+var errRelayStopped = errors.New("the relay has stopped")
+
 // RelayConnection is one end of the TLS connection between a separate relay and a server.
 type RelayConnection struct {
 	raw    *bufferedConnection
 	secure *tls.Conn
 	queue  *writeQueue
 	stats  *counters
+	// closed is closed when serve returns.
+	closed chan struct{}
 }
 
 func newRelayConnection(raw *bufferedConnection, secure *tls.Conn, stats *counters) *RelayConnection {
-	return &RelayConnection{raw, secure, newWriteQueue(relayQueueLimit, new(atomic.Int64)), stats}
+	return &RelayConnection{raw, secure, newWriteQueue(relayQueueLimit, new(atomic.Int64)), stats, make(chan struct{})}
 }
 
 // Send copies message into the queue and never blocks. It drops the message if the queue is full.
@@ -55,6 +59,7 @@ func (c *RelayConnection) Close() { _ = c.raw.Close() }
 
 // serve carries messages until the connection ends. getPrefix returns framed messages that precede the next write.
 func (c *RelayConnection) serve(getPrefix func() []byte, handle func(messages [][]byte)) (readError error) {
+	defer close(c.closed)
 	defer context.AfterFunc(c.raw.ctx, c.Close)()
 	write := writerFunc(func(batch []byte) error {
 		if prefix := getPrefix(); len(prefix) > 0 {
@@ -78,6 +83,10 @@ func (c *RelayConnection) serve(getPrefix func() []byte, handle func(messages []
 type RelayHandler interface {
 	// HandleMessages must not retain messages. An error closes the connection.
 	HandleMessages(messages [][]byte) error
+	// HandleRenewal is HandleMessages for an unverified certificate that replaces the connection's.
+	HandleRenewal(certificate []byte) error
+	// HandleStop means that the relay stops on its operator's request. The connection then closes.
+	HandleStop()
 	// Close follows the end of the connection.
 	Close()
 }
@@ -142,7 +151,7 @@ func (p *Peers) serveRelay(connection *RelayConnection, handler RelayHandler) {
 	var refusal error
 	err := connection.serve(getPrefix, func(messages [][]byte) {
 		if refusal == nil {
-			refusal = handler.HandleMessages(messages)
+			refusal = dispatchRelayMessages(handler, messages)
 		}
 		if refusal != nil {
 			connection.Close()
@@ -154,4 +163,23 @@ func (p *Peers) serveRelay(connection *RelayConnection, handler RelayHandler) {
 	if p.ctx.Err() == nil {
 		p.config.Logger.Info("relay disconnected", "address", connection.raw.RemoteAddr().String(), "error", err)
 	}
+}
+
+// dispatchRelayMessages passes the control packets among messages to handler, and then the others.
+func dispatchRelayMessages(handler RelayHandler, messages [][]byte) error {
+	others := messages[:0]
+	for _, message := range messages {
+		switch {
+		case isControlPacket(message, kindRelayStop):
+			handler.HandleStop()
+			return errRelayStopped
+		case isControlPacket(message, kindRelayCertificate) && len(message) <= controlHeaderSize+maxRelayCertificateSize:
+			if err := handler.HandleRenewal(message[controlHeaderSize:]); err != nil {
+				return err
+			}
+		default:
+			others = append(others, message)
+		}
+	}
+	return handler.HandleMessages(others)
 }

@@ -27,6 +27,10 @@ func (h echoHandler) HandleMessages(messages [][]byte) error {
 	return nil
 }
 
+func (echoHandler) HandleRenewal([]byte) error { return nil }
+
+func (echoHandler) HandleStop() {}
+
 func (h echoHandler) Close() { h.closeCount.Add(1) }
 
 // relayFixture is one server, which accepts the certificate "valid" of the key with index 9.

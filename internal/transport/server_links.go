@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -10,6 +11,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/wire"
@@ -24,7 +26,7 @@ type ServerLinkConfig struct {
 	// ServerCount is the number of links. GetServer returns the current peer address and identity key of server.
 	ServerCount int
 	GetServer   func(server coin.ServerIndex) (address string, key ed25519.PublicKey)
-	// GetCertificate returns the first message of each connection.
+	// GetCertificate returns the first message of each connection. It precedes each write, which carries any renewal.
 	GetCertificate func() []byte
 	// HandleSuccession is as in PeerConfig, and must not be nil.
 	HandleSuccession func(from coin.ServerIndex, text []byte)
@@ -42,6 +44,8 @@ type ServerLinks struct {
 	resolver    resolver
 	// cancelDials ends each link's current dial or backoff.
 	cancelDials [coin.MaxServers]atomic.Pointer[context.CancelFunc]
+	// hasStopped keeps a new connection from undoing AnnounceStop.
+	hasStopped atomic.Bool
 
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -141,11 +145,14 @@ func (l *ServerLinks) serveConnection(server coin.ServerIndex, dialed dialResult
 	if state.NegotiatedProtocol != config.NextProtos[0] {
 		return errProtocolRefused
 	}
+	if l.hasStopped.Load() {
+		return errRelayStopped
+	}
 	connection := newRelayConnection(raw, secure, &l.counters)
-	connection.Send(l.config.GetCertificate(), true)
+	getRenewal := l.sendCertificate(connection)
 	l.connections[server].Store(connection)
 	defer l.connections[server].Store(nil)
-	return connection.serve(func() []byte { return nil }, func(messages [][]byte) {
+	return connection.serve(getRenewal, func(messages [][]byte) {
 		messages = takeSuccessions(server, messages, l.config.HandleSuccession)
 		if config.VerifyConnection(state) != nil {
 			connection.Close()
@@ -153,6 +160,35 @@ func (l *ServerLinks) serveConnection(server coin.ServerIndex, dialed dialResult
 			handle(messages)
 		}
 	})
+}
+
+// sendCertificate queues the first message of connection. Its result is the getPrefix that sends each renewal once.
+func (l *ServerLinks) sendCertificate(connection *RelayConnection) (getRenewal func() []byte) {
+	sent, isFirstWrite := l.config.GetCertificate(), true
+	connection.Send(sent, true)
+	return func() []byte {
+		current := l.config.GetCertificate()
+		if isFirstWrite || bytes.Equal(current, sent) {
+			isFirstWrite = false
+			return nil
+		}
+		sent = current
+		return appendMessage(nil, append([]byte{controlMarker, kindRelayCertificate}, current...))
+	}
+}
+
+// AnnounceStop tells server that the relay stops on purpose. It waits up to timeout for server to close the connection.
+func (l *ServerLinks) AnnounceStop(server coin.ServerIndex, timeout time.Duration) {
+	connection := l.connections[server].Load()
+	if connection == nil {
+		return
+	}
+	l.hasStopped.Store(true)
+	connection.Send([]byte{controlMarker, kindRelayStop}, true)
+	select {
+	case <-connection.closed:
+	case <-time.After(timeout):
+	}
 }
 
 // Send is RelayConnection.Send on the link to server. It drops message while that has no connection.

@@ -62,7 +62,7 @@ interrupted, and show the rate of repairs. Without it, wait up to 16 s while
 servers learn which transfers they missed.
 
 Exit codes: 0 all 25 serve, or --watch was interrupted; 5 from 14 to 24 serve, or
-one is behind, duplicated or unreachable at its address; 3 fewer than 14 serve;
+one is behind, or a problem is critical; 3 fewer than 14 serve;
 1 no fleet file; 2 usage; 7 invalid fleet file.`,
 		Example: "  lodestone fleet status\n  lodestone fleet status --fleet /var/lib/lodestone/fleet.toml --watch",
 		Args:    cobra.NoArgs,
@@ -113,9 +113,9 @@ func checkHealth(status *monitor.FleetStatus) error {
 	if len(status.ListServersBehind()) > 0 {
 		return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: servers %v lack transfers that their peers have", status.ListServersBehind()))
 	}
-	for _, server := range status.Servers {
-		if server.AddressError != "" || len(server.DuplicateHosts) > 0 {
-			return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: server %d is duplicated or unreachable at its published address", server.Server))
+	for _, problem := range status.Problems {
+		if problem.IsCritical {
+			return cli.WithExitCode(cli.ExitDegraded, fmt.Errorf("degraded: %s", problem.Text))
 		}
 	}
 	return nil
@@ -182,11 +182,7 @@ func writeRelays(text *bytes.Buffer, status *monitor.FleetStatus) {
 	table, header := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0), "SERVER\tRELAY\tSTATE\tSUBSCRIBERS\tLINKS\tEXPIRY\n"
 	for _, server := range status.Servers {
 		for _, relay := range server.Relays {
-			state := "not ready"
-			if relay.IsReady {
-				state = "ready"
-			}
-			fmt.Fprintf(table, "%s%d\t%v\t%s\t%d\t%d\t%s\n", header, server.Server, relay.Address, state,
+			fmt.Fprintf(table, "%s%d\t%v\t%s\t%d\t%d\t%s\n", header, server.Server, relay.Address, relay.GetState(),
 				relay.Subscribers, relay.LinkedServers, relay.Expiry.Format(time.DateOnly))
 			header = ""
 		}

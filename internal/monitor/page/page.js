@@ -12,10 +12,10 @@ function setText(id, text) {
   return element;
 }
 
-// Replaces the children of an element only if their text changes, so that a selection or a click survives a poll.
+// Replaces the children of an element only if they change, so that a selection or a click survives a poll.
 function setChildren(id, children) {
   const element = document.getElementById(id);
-  if (element.textContent !== children.map((child) => child.textContent).join("")) element.replaceChildren(...children);
+  if (element.innerHTML !== children.map((child) => child.outerHTML).join("")) element.replaceChildren(...children);
 }
 
 function createElement(name, properties) {
@@ -34,6 +34,10 @@ function describeServer(server) {
   if (server.state === "unreachable") return ["bad", counts.length > 0 ? `last seen with ${counts.join(", ")}` : server.error];
   if (server.state === "stalled") return ["bad", "disk does not sync"];
   if (server.address_error) return ["bad", "address unreachable"];
+  if (server.is_store_damaged) return ["bad", "found damaged data"];
+  if (server.is_checkpoint_failing) return ["bad", "checkpoints fail"];
+  if (server.had_foreign_disk) return ["bad", "discarded foreign data"];
+  if (server.rollback_conflicts) return ["bad", "found conflicting records"];
   if (server.state === "catch_up") return ["warning", `${Math.floor(100 * server.catch_up_progress)}% compared`];
   if (server.state !== "serving") return ["warning", `${server.live_peers} live peers`];
   if (server.is_behind) return ["warning", "learning missed transfers"];
@@ -53,12 +57,17 @@ function drawServer(server, statePrefix) {
   Object.assign(item.querySelector("progress"), { hidden: server.state !== "catch_up", value: server.catch_up_progress });
 }
 
+function describeRelay(relay) {
+  if (relay.is_revoked) return "revoked";
+  if (relay.is_disconnected) return "disconnected";
+  return `${relay.ready ? "ready" : "not ready"}, with ${formatCount(relay.subscribers)} subscribers and ${relay.linked_servers} links`;
+}
+
 function drawRelays(fleetStatus) {
   const items = fleetStatus.servers.flatMap((server) => (server.relays ?? []).map((relay) => createElement("li", {
-    className: relay.ready ? "good" : "warning",
-    textContent: `Server ${server.server}: ${relay.address} is ${relay.ready ? "ready" : "not ready"}, ` +
-      `with ${formatCount(relay.subscribers)} subscribers and ${relay.linked_servers} links; ` +
-      `certified until ${relay.certificate_expiry.slice(0, 10)}`,
+    className: relay.problem ? "warning" : "good",
+    textContent: `Server ${server.server}: ${relay.address} is ${describeRelay(relay)}; ` +
+      `certified until ${relay.certificate_expiry.slice(0, 16).replace("T", " ")} UTC`,
   })));
   document.getElementById("relay-section").hidden = items.length === 0;
   setChildren("relays", items);

@@ -37,6 +37,7 @@ type Table struct {
 	network relay.Network
 
 	// mutex orders the changes of links, which has a slot for each relay of each operator, and of all.
+	// It also guards each link's Expiry.
 	mutex sync.Mutex
 	links [coin.MaxServers][wire.MaxRelaysPerServer]atomic.Pointer[Link]
 	// all lists the elements of links that are not nil. A stored list is never modified.
@@ -83,6 +84,13 @@ func (t *Table) RemoveLink(link *Link) {
 	defer t.mutex.Unlock()
 	t.links[link.Operator][link.slot-1].CompareAndSwap(link, nil)
 	t.listLinks()
+}
+
+// SetExpiry follows a renewal of the certificate of link.
+func (t *Table) SetExpiry(link *Link, expiry time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	link.Expiry = expiry
 }
 
 // listLinks updates all. The caller holds the mutex.
@@ -215,6 +223,8 @@ type Description struct {
 
 // DescribeRelays returns this server's linked relays, and the number of links of all operators.
 func (t *Table) DescribeRelays() (own []Description, linkCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	all, now := *t.all.Load(), t.network.Now()
 	for _, link := range all {
 		if status, isLive := link.getStatus(now); link.Operator == t.self {
