@@ -47,12 +47,13 @@ func newAllocator(reservedCount uint64) *allocator {
 	return a
 }
 
-func (f *File) findUsedPages(commit *snapshot) *allocator {
+// findUsedPages fails only if it needs the page map and cannot read it, since the next commit would lose that map.
+func (f *File) findUsedPages(commit *snapshot) (*allocator, error) {
 	linked, isDamaged, err := f.findLinkedPages(commit, reference{})
 	if err != nil || isDamaged {
 		a := newAllocator(commit.PageCount) // Any page may be under the damaged branch.
-		a.live, _ = f.readLivePages(commit) // After an error, the commits have no page map.
-		return a
+		a.live, err = f.readLivePages(commit)
+		return a, err
 	}
 	a := newAllocator(metaPageCount)
 	a.live = linked
@@ -60,7 +61,7 @@ func (f *File) findUsedPages(commit *snapshot) *allocator {
 	for _, stored := range []reference{commit.pageMap.getOverflow(), commit.log.getRing(), commit.log.getRemainder()} {
 		markPages(&a.used, stored, true)
 	}
-	return a
+	return a, nil
 }
 
 // findLinkedPages returns the root of commit and the pages that its intact branches link, except for the links

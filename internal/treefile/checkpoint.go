@@ -70,7 +70,9 @@ func (f *File) runCheckpoint(changes *memtable, next meta, position uint64, slot
 	base, head := f.getState()
 	t := &Transaction{file: f, base: base, meta: base.meta, root: entry{storedChild: base.getRoot()}, savepoint: 1}
 	t.meta.Version, t.meta.FileID, t.meta.Sequence = next.Version, next.FileID, next.Sequence
-	f.prepareAllocator(base)
+	if err := f.prepareAllocator(base); err != nil {
+		return err
+	}
 	t.root = entry{changedChild: t.makeWritable(t.root, t.meta.Height)}
 	remainder, err := t.applyChanges(mergeMemtables(head.layers[layerRemainder], changes))
 	if err != nil {

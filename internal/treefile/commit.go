@@ -10,7 +10,9 @@ const maxPendingWriteSize = 1 << 20
 
 // commitToTree commits t, of a file without a write-ahead log.
 func (f *File) commitToTree(t *Transaction) error {
-	f.prepareAllocator(t.base)
+	if err := f.prepareAllocator(t.base); err != nil {
+		return err
+	}
 	t.meta.CommitCount++
 	committed := &snapshot{}
 	if err := f.storeCommit(t, committed, nil); err != nil {
@@ -26,12 +28,17 @@ func (f *File) commitToTree(t *Transaction) error {
 }
 
 // prepareAllocator precedes the first allocation of the commit after base.
-func (f *File) prepareAllocator(base *snapshot) {
+func (f *File) prepareAllocator(base *snapshot) error {
 	if f.allocator == nil {
-		f.allocator = f.findUsedPages(base)
+		found, err := f.findUsedPages(base)
+		if err != nil {
+			return err
+		}
+		f.allocator = found
 	}
 	f.allocator.releasePages(f.cache.Load().removePage)
 	f.allocator.startCommit(base.log.SlotCount > 0)
+	return nil
 }
 
 // storeCommit writes the changed nodes of t to unused pages and syncs them. It then completes next, and writes and

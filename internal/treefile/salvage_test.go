@@ -1,10 +1,12 @@
 package treefile
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"example.com/lodestone/internal/vfs"
@@ -120,8 +122,29 @@ func TestPageMapOfAFragmentedFileOverflows(t *testing.T) {
 	if count := file.current.pageMap.OverflowPageCount; count == 0 || len(content) > size+4*int(count)*PageSize {
 		t.Fatalf("the map has %d overflow pages and the file grew by %d bytes, expected some, and their reuse", count, len(content)-size)
 	}
-	_, damaged := openWithZeroedNodes(t, content, file.current.root.entries[1].storedChild)
+	fileSystem, damaged := openWithZeroedNodes(t, content, file.current.root.entries[1].storedChild)
 	requireSalvage(t, damaged, expected)
+
+	// A commit after a failed read of the map would have none, and so lose the leaves of the damaged branch.
+	damaged.file = unreadablePageFile{damaged.file, damaged.current.pageMap.getOverflow().page}
+	if err := damaged.Update(func(rows *Transaction) error { return rows.Put([]byte("d"), nil) }); !errors.Is(err, syscall.EIO) {
+		t.Errorf("error of the commit is %v, expected EIO", err)
+	}
+	requireSuccess(t, damaged.Close())
+	requireSalvage(t, openFile(t, fileSystem), expected)
+}
+
+// unreadablePageFile fails each read that starts at page.
+type unreadablePageFile struct {
+	vfs.File
+	page uint64
+}
+
+func (f unreadablePageFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset == int64(f.page)*PageSize {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
 }
 
 func TestSalvageWithoutAPageMapFollowsTheRemainingLinks(t *testing.T) {
