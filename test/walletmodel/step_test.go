@@ -165,6 +165,11 @@ func (g generator) runStep(kind actionKind, concurrentCount int, fault storeFaul
 
 func (g generator) runExclusiveAction(kind actionKind, fault storeFault) (isTriggered bool) {
 	n := g.drawParty(g.parties[:]).installation
+	for _, other := range g.installations {
+		if kind == actionRestore && n.backup == nil && other.backup != nil {
+			n = other
+		}
+	}
 	if n.options.Database.URL != "" {
 		kind = actionRestart // A host on PostgreSQL has neither damaged pages nor a restore of its own.
 	}

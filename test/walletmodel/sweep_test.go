@@ -16,7 +16,7 @@ import (
 
 const (
 	defaultSweepCount = 16
-	// minRoundCount gives a seed whose swept step has few accesses some more random steps.
+	// minRoundCount gives a seed whose swept step has few accesses some more rounds.
 	minRoundCount = 5
 	// maxConcurrentSweeps bounds the load on the fleet, whatever the number of cores.
 	maxConcurrentSweeps = 8
@@ -108,10 +108,19 @@ func (s *sweep) run(t *testing.T) {
 	w := s.createWorld(t)
 	defer func() { w.close() }()
 	fault := storeFault{kind: storeFaultKinds[s.seed%uint64(len(storeFaultKinds))]}
-	for hasNextRound := true; hasNextRound; fault.index++ {
+	for isTriggered, hasNextRound := true, true; hasNextRound; fault.index++ {
 		w.startRound()
-		hasNextRound = w.runSweptSteps(fault) || fault.index+1 < minRoundCount
-		w.runRandomSteps(rand.New(rand.NewPCG(s.seed, 2+uint64(fault.index))))
+		random := rand.New(rand.NewPCG(s.seed, 2+uint64(fault.index)))
+		// The accesses of a restore or salvage hardly depend on the earlier steps, so those differ in each round.
+		if isTriggered && !s.getSweptKind().isExclusive() {
+			isTriggered = w.runSweptSteps(rand.New(rand.NewPCG(s.seed, 1)), fault)
+		} else if isTriggered {
+			isTriggered = w.runSweptSteps(random, fault)
+		} else {
+			w.runSweptSteps(random, drawStoreFault(random))
+		}
+		w.runRandomSteps(random)
+		hasNextRound = isTriggered || fault.index+1 < minRoundCount
 		if !w.finishRound() && hasNextRound {
 			w.close()
 			w = s.createWorld(t)
@@ -132,17 +141,22 @@ func (w *world) startRound() {
 	}
 }
 
-// runSweptSteps makes the same choices in each round of a seed. Its last step has fault.
-func (w *world) runSweptSteps(fault storeFault) (isTriggered bool) {
-	g := generator{w, rand.New(rand.NewPCG(w.seed, 1))}
+// runSweptSteps runs a few preparing steps, and then the swept action under fault.
+func (w *world) runSweptSteps(random *rand.Rand, fault storeFault) (isTriggered bool) {
+	g := generator{w, random}
 	g.runStep(actionSend, 0, storeFault{})
-	for range g.random.IntN(4) {
-		// A payment needs unspent coins to act on, and the other actions need unfinished payments.
-		if kind := w.getSweptKind(); kind.isExclusive() || kind == actionClose || kind == actionRecover {
-			kinds := []actionKind{actionReceive, actionReceive, actionTransfer, actionTransfer, actionCancel, actionBackup}
-			g.runStep(drawItem(g.random, kinds), 0, drawStoreFault(g.random))
-		} else {
-			g.runStep(drawItem(g.random, []actionKind{actionSend, actionCancel, actionCancel, actionRotate}), 0, storeFault{})
+	// A payment needs unspent coins to act on, and the other actions need unfinished payments.
+	for range min(random.IntN(5), random.IntN(5)) {
+		g.runStep(drawItem(random, []actionKind{actionSend, actionCancel, actionCancel, actionRotate}), 0, storeFault{})
+	}
+	if kind := w.getSweptKind(); kind.isExclusive() || kind == actionClose || kind == actionRecover {
+		unfinished := storeFault{drawItem(random, []storeFaultKind{faultInterrupt, faultUnconfirmedWrite}), random.IntN(3)}
+		g.runStep(drawItem(random, []actionKind{actionReceive, actionTransfer}), 0, unfinished)
+	}
+	if w.getSweptKind() == actionRestore { // It returns to this backup, and forgets the steps since.
+		g.runStep(actionBackup, 0, storeFault{})
+		for range random.IntN(5) {
+			g.runStep(drawItem(random, []actionKind{actionRepeat, actionReceive, actionSend, actionTransfer}), 0, storeFault{})
 		}
 	}
 	concurrentCount := g.random.IntN(3)
