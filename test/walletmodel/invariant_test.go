@@ -72,8 +72,8 @@ func (w *world) finishActions() (isExact bool) {
 		if a.effect != nil && a.isRepeatable() {
 			w.runCalls([]*action{a}, storeFault{})
 			w.checkRepaymentText(a)
-			isExact = w.fetchCancelledRepayment(a) && isExact
 		}
+		isExact = w.fetchCancelledRepayment(a) && isExact
 		isExact = isExact && (a.effect != nil || !a.isOpen && !a.isUncertain)
 	}
 	return isExact
@@ -81,7 +81,7 @@ func (w *world) finishActions() (isExact bool) {
 
 // fetchCancelledRepayment adds the text of a partly cancelled repayment of a. It returns false if a gap has lost that.
 func (w *world) fetchCancelledRepayment(a *action) bool {
-	if a.effect.cancelledID == 0 {
+	if a.effect == nil || a.effect.cancelledID == 0 {
 		return true
 	}
 	payment, err := a.party.getWallet().Payment(a.effect.cancelledID)

@@ -151,8 +151,12 @@ func (g generator) runStep(kind actionKind, concurrentCount int, fault storeFaul
 		return g.runExclusiveAction(kind, fault)
 	}
 	actions := []*action{g.drawAction(kind)}
+	kinds := g.actionKinds
+	if fault.kind == faultOverlap { // The first call alone decides the accesses, so the others differ in each round.
+		g.random, kinds = g.roundRandom, append([]actionKind{actionRepeat, actionRotate, actionClose}, kinds...)
+	}
 	for range concurrentCount {
-		if kind = drawItem(g.random, g.actionKinds); kind.isExclusive() {
+		if kind = drawItem(g.random, kinds); kind.isExclusive() {
 			kind = actionRepeat
 		}
 		// Two calls without a key are two requests.

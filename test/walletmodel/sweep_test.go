@@ -24,8 +24,8 @@ const (
 
 // sweptActionKinds has a count without a common divisor with that of storeFaultKinds, so consecutive seeds cover each pair.
 var sweptActionKinds = []actionKind{
-	actionSend, actionTransfer, actionReceive, actionTransfer, actionSalvage, actionCancel, actionReceive,
-	actionRestore, actionClose, actionRotate, actionRecover,
+	actionResume, actionTransfer, actionReceive, actionSalvage, actionCancel, actionTransfer, actionReceive,
+	actionRestore, actionClose, actionRotate, actionRecover, actionSend, actionTransfer,
 }
 
 // sweepEnvironment is what the sweeps of a test share.
@@ -111,6 +111,7 @@ func (s *sweep) run(t *testing.T) {
 	for isTriggered, hasNextRound := true, true; hasNextRound; fault.index++ {
 		w.startRound()
 		random := rand.New(rand.NewPCG(s.seed, 2+uint64(fault.index)))
+		w.roundRandom = random
 		// The accesses of a restore or salvage hardly depend on the earlier steps, so those differ in each round.
 		if isTriggered && !s.getSweptKind().isExclusive() {
 			isTriggered = w.runSweptSteps(rand.New(rand.NewPCG(s.seed, 1)), fault)
@@ -149,7 +150,7 @@ func (w *world) runSweptSteps(random *rand.Rand, fault storeFault) (isTriggered 
 	for range min(random.IntN(5), random.IntN(5)) {
 		g.runStep(drawItem(random, []actionKind{actionSend, actionCancel, actionCancel, actionRotate}), 0, storeFault{})
 	}
-	if kind := w.getSweptKind(); kind.isExclusive() || kind == actionClose || kind == actionRecover {
+	if kind := w.getSweptKind(); kind.isExclusive() || kind == actionClose || kind == actionRecover || kind == actionResume {
 		unfinished := storeFault{drawItem(random, []storeFaultKind{faultInterrupt, faultUnconfirmedWrite}), random.IntN(3)}
 		g.runStep(drawItem(random, []actionKind{actionReceive, actionTransfer}), 0, unfinished)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -81,9 +82,10 @@ type world struct {
 	backupMutex   sync.Mutex
 
 	// The fields below belong to the round.
-	actions  []*action
-	payments []*issuedPayment
-	log      []string
+	roundRandom *rand.Rand
+	actions     []*action
+	payments    []*issuedPayment
+	log         []string
 	// hasLostAnswer means that a failed commit may have been the report of a request without a key.
 	hasLostAnswer bool
 }
