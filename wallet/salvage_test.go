@@ -93,6 +93,20 @@ func TestSalvageKeepsTheKeyOfALostCancel(t *testing.T) {
 	requireHistoryAddsUp(t, w.Wallet, 4)
 }
 
+func TestLostCancelOfMovedCoinsIsUncertain(t *testing.T) {
+	w := createTestWallet(t, 3)
+	sent := sendCoins(t, w.Wallet, 3)
+	must(w.Cancel(t.Context(), wallet.CancelRequest{Coins: must(w.Operation(sent.ID)).Coins[:1]}))
+	request := wallet.CancelRequest{PaymentID: sent.ID, IdempotencyKey: "undo"}
+	cancelID := must(w.Cancel(t.Context(), request)).ID
+	requireError(t, must(w.Rotate(t.Context(), wallet.RotateRequest{})).Err(), nil)
+	w = w.salvageWithoutRow(t, historyTable, cancelID)
+	repeat := must(w.Cancel(t.Context(), request))
+	requireEqual(t, "uncertain count of the repeat", repeat.Uncertain, 2)
+	requireEqual(t, "count that the other cancel has taken back", repeat.AlreadyReceived, 1)
+	requireHistoryAddsUp(t, w.Wallet, 3)
+}
+
 func TestSalvageFreesTheKeyOfAReceiveThatSavedNothing(t *testing.T) {
 	payer, shop := createTestWallet(t, 2), createTestWallet(t, 0)
 	request := wallet.ReceiveRequest{Payment: sendCoins(t, payer.Wallet, 1).Payment, IdempotencyKey: "order"}

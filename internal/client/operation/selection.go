@@ -97,6 +97,7 @@ func (c *Call) attributeDecidedCoins(send *Record) error {
 	}
 	credits, err := c.machine.FindCredits(cancelled)
 	isOwnMemo := c.machine.client.BuildMemoMatcher(c.request.Key)
+	mayHaveLostKey := c.request.Key != "" && c.machine.client.GetGap().RestoreID != 0
 	for index := range send.Coins {
 		item := &send.Coins[index]
 		if item.Status == StatusSaved {
@@ -104,7 +105,9 @@ func (c *Call) attributeDecidedCoins(send *Record) error {
 		}
 		// A send does not store which of its coins are uncertain.
 		isUnproven := item.Status == StatusGone || item.Status == StatusAdopted && !credits[item.Version].IsOwn
-		if send.UncertainCount > 0 && isUnproven {
+		// Neither an operation nor a memo shows which key has taken such a coin back.
+		isUnattributed := item.Status == StatusAdopted && credits[item.Version] == Credit{}
+		if send.UncertainCount > 0 && isUnproven || mayHaveLostKey && isUnattributed {
 			item.Status, item.IsUncertain = StatusGone, true
 		}
 	}
