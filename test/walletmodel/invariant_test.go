@@ -66,6 +66,12 @@ func (w *world) finishActions() (isExact bool) {
 				w.runCalls([]*action{a}, storeFault{})
 			}
 		}
+		for _, p := range w.parties {
+			if p.installation.hasGap && slices.ContainsFunc(w.actions, isOpen) { // No repeat finishes a forgotten transfer.
+				_, err := p.getWallet().Resume(w.ctx)
+				w.requireSuccess(fmt.Sprint("resume of ", p), err)
+			}
+		}
 	}
 	isExact = !w.hasLostAnswer
 	for _, a := range w.actions {

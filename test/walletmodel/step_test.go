@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -101,10 +102,12 @@ func (w *world) recordAttempts(attempts []attempt, hasFault bool) {
 	for index, a := range attempts {
 		hasGap := a.party.installation.hasGap
 		switch {
-		case isAnyError(a.err, errInvariant, wallet.ErrCorrupt):
+		// An unfinished transfer has only the text of its cause.
+		case errors.Is(a.err, errInvariant), a.err != nil && strings.Contains(a.err.Error(), wallet.ErrCorrupt.Error()):
 			w.fail("%v: %v", a.action, a.err)
-		case a.err == nil && a.answer.isPending, errors.Is(a.err, wallet.ErrNoQuorum),
-			hasFault && isAnyError(a.err, errInjected, context.Canceled, wallet.ErrTransferUnfinished):
+		case a.err == nil && a.answer.isPending, isAnyError(a.err, wallet.ErrNoQuorum, wallet.ErrTransferUnfinished),
+			hasFault && isAnyError(a.err, errInjected, context.Canceled),
+			hasGap && errors.Is(a.err, wallet.ErrPending): // The pending transfer may be a forgotten attempt of a.
 			a.isOpen = true
 		case a.err == nil && a.answer.isUncertain,
 			hasGap && isAnyError(a.err, wallet.ErrOutcomeUnknown, wallet.ErrKeyReused, wallet.ErrNotFound, wallet.ErrAccountClosed):
