@@ -39,7 +39,8 @@ func TestErrorsNameUnreachableServers(t *testing.T) {
 				return err
 			},
 		} {
-			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			// No call ends earlier, so the timeout only bounds how long a sync before the first request may take.
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 			requireCause(t, call(ctx), unreachableText)
 			cancel()
 		}

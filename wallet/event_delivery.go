@@ -18,8 +18,6 @@ const (
 	maxBatchJSONSize = 1<<20 - 1024
 	// maxEventJSONSize bounds an event, except for its key, whose bytes take up to 6 each, and its coins.
 	maxEventJSONSize, maxCoinJSONSize = 900, 11
-	// targetBatchDuration is the time that a batch should take its consumer, well within the timeout of a webhook.
-	targetBatchDuration = 10 * time.Second
 	// The delay after a failed delivery doubles from minDeliveryDelay up to maxDeliveryDelay.
 	minDeliveryDelay = 250 * time.Millisecond
 	maxDeliveryDelay = time.Minute
@@ -33,7 +31,7 @@ const (
 // The first call starts at the oldest event. No other call waits for consume.
 //
 // After an error that wraps [ErrTooLarge], it passes the same events in batches of half the size,
-// and keeps that size until it has no backlog.
+// which then grow slowly. It also limits a batch to what consume can be expected to process in 20 s.
 //
 // The After of a batch is the Next of the previous one, unless the directory was restored,
 // or events have reached [EventRetention] before their delivery.
@@ -42,8 +40,7 @@ func (l EventLog) Deliver(ctx context.Context, consume func(context.Context, Eve
 		return fmt.Errorf("%w: Deliver is already running", ErrInvalidRequest)
 	}
 	defer l.host.isDelivering.Store(false)
-	d := delivery{log: l, progress: l.host.database.GetDelivery(), maxEventCount: MaxEventBatchSize}
-	d.pacedEventCount = MaxEventBatchSize
+	d := delivery{log: l, progress: l.host.database.GetDelivery(), limit: batchLimit{eventCount: MaxEventBatchSize}}
 	for delay := minDeliveryDelay; ctx.Err() == nil; {
 		err := d.deliverBatch(ctx, consume)
 		switch {
@@ -79,12 +76,10 @@ type delivery struct {
 	log EventLog
 	// progress is ahead of the stored one by an acknowledgement, which the bounds of the next batch carry.
 	progress walletstore.Delivery
-	// maxEventCount bounds a batch. splitEnd is the end of the last batch that was too large. No later
-	// batch spans it, so a consumer that had stored that one after all gets only whole repeats.
-	maxEventCount int
-	splitEnd      EventCursor
-	// pacedEventCount bounds a new batch to what takes targetBatchDuration at the speed of the last one.
-	pacedEventCount int
+	limit    batchLimit
+	// splitEnd is the end of the last batch that was too large. No later batch spans
+	// it, so a consumer that had stored that one after all gets only whole repeats.
+	splitEnd EventCursor
 }
 
 // deliverBatch passes the batch in flight, or else a new one, to consume.
@@ -93,7 +88,7 @@ func (d *delivery) deliverBatch(ctx context.Context, consume func(context.Contex
 	if err != nil || len(page.Events) == 0 {
 		return err
 	}
-	isBehind := page.truncate() || len(page.Events) == min(d.maxEventCount, d.pacedEventCount)
+	isBehind := page.truncate() || len(page.Events) == d.limit.eventCount
 	d.progress = walletstore.Delivery{Acknowledged: page.After, BatchEnd: page.Next}
 	if err := d.storeProgress(isBehind); err != nil {
 		return err
@@ -104,15 +99,15 @@ func (d *delivery) deliverBatch(ctx context.Context, consume func(context.Contex
 		if d.splitEnd.CountEventsSince(page.Next) == 0 {
 			d.splitEnd = page.Next
 		}
-		d.maxEventCount = len(page.Events) / 2
+		d.limit.recordRefusal(len(page.Events))
 		return nil
 	} else if err != nil {
 		return err
 	}
-	eventDuration := max(time.Since(startTime)/time.Duration(len(page.Events)), targetBatchDuration/MaxEventBatchSize)
-	d.progress.Acknowledged, d.pacedEventCount = page.Next, max(int(targetBatchDuration/eventDuration), 1)
-	if d.log.GetLastCursor() == page.Next || ctx.Err() != nil {
-		d.maxEventCount = MaxEventBatchSize
+	d.progress.Acknowledged = page.Next
+	hasBacklog := d.log.GetLastCursor() != page.Next
+	d.limit.recordSuccess(len(page.Events), time.Since(startTime), hasBacklog)
+	if !hasBacklog || ctx.Err() != nil {
 		return d.storeProgress(false)
 	}
 	return nil
@@ -143,7 +138,7 @@ func (d *delivery) storeProgress(isUrgent bool) error {
 
 // readBatch returns an empty page if no event has come for a while.
 func (d *delivery) readBatch(ctx context.Context) (EventPage, error) {
-	query := EventQuery{After: &d.progress.Acknowledged, Limit: min(d.maxEventCount, d.pacedEventCount), Wait: time.Hour}
+	query := EventQuery{After: &d.progress.Acknowledged, Limit: d.limit.eventCount, Wait: time.Hour}
 	for _, end := range []EventCursor{d.progress.BatchEnd, d.splitEnd} {
 		if count := end.CountEventsSince(d.progress.Acknowledged); count > 0 {
 			query.Limit = min(query.Limit, int(count))
@@ -156,5 +151,5 @@ func (d *delivery) readBatch(ctx context.Context) (EventPage, error) {
 	if d.progress != (walletstore.Delivery{}) {
 		slog.Error("events have expired before their delivery, which continues at the oldest one", "error", err)
 	}
-	return d.log.Read(ctx, EventQuery{Limit: d.maxEventCount})
+	return d.log.Read(ctx, EventQuery{Limit: d.limit.eventCount})
 }

@@ -20,6 +20,9 @@ const (
 	unitRetryInterval = time.Minute
 )
 
+// ErrOutdatedFleet accompanies the [ErrNoQuorum] of [Wallet.ConfirmFleet] if servers have a succession that the wallet lacks.
+var ErrOutdatedFleet = errors.New("the wallet lacks a succession")
+
 // UpdateFleet asks the servers for up to 4 s whether the fleet has a later succession, and returns the fleet.
 // A wallet that is not running thus learns a new unit or denomination. Without answers the known fleet stands.
 func (w *Wallet) UpdateFleet(ctx context.Context) *fleet.Fleet {
@@ -41,7 +44,7 @@ func (w *Wallet) ConfirmFleet(ctx context.Context) (*fleet.Fleet, error) {
 	for {
 		err := w.probeFleet(ctx)
 		servers := w.host.follower.AwaitFleet()
-		confirmedCount, laterCount := w.host.answers.countSequences(diagnosis.startTime, servers.GetSequence())
+		confirmedCount, _ := w.host.answers.countSequences(diagnosis.startTime, servers.GetSequence())
 		switch {
 		case confirmedCount >= quorumSize:
 			diagnosis.finish(false)
@@ -50,12 +53,14 @@ func (w *Wallet) ConfirmFleet(ctx context.Context) (*fleet.Fleet, error) {
 			diagnosis.finish(false)
 			return servers, cmp.Or(err, ctx.Err())
 		case ctx.Err() != nil:
+			const subject = "the fleet's current unit, denominations and mint key are unknown"
 			cause := diagnosis.finish(true)
-			if confirmedCount+laterCount >= quorumSize {
-				cause = fmt.Sprintf("the successions that %d servers have were not downloaded in time", laterCount)
+			// One faulty server may report any sequence.
+			if _, laterCount := w.host.answers.countSequences(processStartTime, servers.GetSequence()); laterCount > 1 {
+				cause = fmt.Sprintf("its download from %d servers has not finished", laterCount)
+				return servers, fmt.Errorf("%w: %w", ErrOutdatedFleet, buildQuorumError(subject, cause, "nothing was changed"))
 			}
-			return servers, buildQuorumError("the fleet's current unit, denominations and mint key are unknown", cause,
-				"nothing was changed")
+			return servers, buildQuorumError(subject, cause, "nothing was changed")
 		}
 		select {
 		case <-ctx.Done():

@@ -24,3 +24,5 @@ That package had failed twice under heavy load, and nobody had kept the test's n
 Each needed real processes to act within 125 or 250 ms. The product's message was true both times, so the tests were wrong. They are the likeliest cause of the earlier failures, which is not proved.
 
 `TestShortRepeatCountsTheServersThatAnswer` replaces both, in virtual time. It fails if either of their two fixes is removed. It no longer passes through `Receive`; `TestErrorsNameUnreachableServers` does.
+
+That test failed once too, at a load average of 700: its mint spent 306 of 500 ms before its first request, and the message for a timeout under 200 ms rightly differs. Its calls now have 2 s, the longest timeout that takes the same path.

@@ -3,8 +3,10 @@ package walletcmd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,34 +30,56 @@ var (
 	wholeAmountPattern = regexp.MustCompile(`^\s*0*[1-9]\d*\s*$`)
 )
 
-// parseAmount returns the amount in text, the argument or flag name, in the unit of the fleet of w.
-func parseAmount(command *cobra.Command, w *wallet.Wallet, name, text string) (int, error) {
-	if err := learnUnit(command, w, text); err != nil {
-		return 0, fmt.Errorf("%s: %w", name, err)
+// unconfirmedAmountKey is the context key of a whole number that a command has read without an answer of the servers.
+type unconfirmedAmountKey struct{}
+
+// parseAmounts returns the amounts of the optional argument AMOUNT and of the flag name, in the unit
+// of the fleet of w. One that is not given is 0.
+func parseAmounts(command *cobra.Command, w *wallet.Wallet, arguments []string, name string,
+) (amount, flagAmount int, err error) {
+	if err := learnUnit(command, w, append([]string{getString(command, name)}, arguments...)...); err != nil {
+		return 0, 0, err
 	}
-	return parseUnitAmount(w.Fleet().GetUnit(), name, text)
+	unit := w.Fleet().GetUnit()
+	if len(arguments) > 0 {
+		amount, err = parseUnitAmount(unit, "AMOUNT", arguments[0])
+	}
+	if err == nil && command.Flags().Changed(name) {
+		flagAmount, err = parseUnitAmount(unit, "--"+name, getString(command, name))
+	}
+	return amount, flagAmount, err
 }
 
-// learnUnit asks the servers whether the fleet has got a unit, unless w knows one. A bare whole
-// number counts coins if they do not answer, since a send and a repeat need no server.
-func learnUnit(command *cobra.Command, w *wallet.Wallet, text string) error {
-	switch {
+// learnUnit asks the servers whether the fleet has got a unit, unless w knows one. A bare whole number
+// among texts counts coins if they do not answer, since a send and a repeat need no server.
+func learnUnit(command *cobra.Command, w *wallet.Wallet, texts ...string) error {
+	switch wholeIndex := slices.IndexFunc(texts, wholeAmountPattern.MatchString); {
 	case w.Fleet().GetUnit() != fleet.Unit{}:
-	case unitAmountPattern.MatchString(text):
+	case slices.ContainsFunc(texts, unitAmountPattern.MatchString):
 		confirm := func(ctx context.Context, _ struct{}) (*fleet.Fleet, error) { return w.ConfirmFleet(ctx) }
 		if _, err := callWithTimeout(command, confirm, struct{}{}); w.Fleet().GetUnit() == (fleet.Unit{}) {
 			return err
 		}
-	case wholeAmountPattern.MatchString(text):
-		timeout := min(cmp.Or(getTimeout(command), wholeAmountTimeout), wholeAmountTimeout)
-		ctx, cancel := context.WithTimeout(command.Context(), timeout)
-		defer cancel()
-		w.UpdateFleet(ctx)
+	case wholeIndex >= 0:
+		err := confirmFleetBriefly(command, w)
+		if errors.Is(err, wallet.ErrOutdatedFleet) && w.Fleet().GetUnit() == (fleet.Unit{}) {
+			return err
+		} else if err != nil {
+			command.SetContext(context.WithValue(command.Context(), unconfirmedAmountKey{}, texts[wholeIndex]))
+		}
 	}
 	return nil
 }
 
-// parseUnitAmount is parseAmount in unit.
+func confirmFleetBriefly(command *cobra.Command, w *wallet.Wallet) error {
+	timeout := min(cmp.Or(getTimeout(command), wholeAmountTimeout), wholeAmountTimeout)
+	ctx, cancel := context.WithTimeout(command.Context(), timeout)
+	defer cancel()
+	_, err := w.ConfirmFleet(ctx)
+	return err
+}
+
+// parseUnitAmount returns the amount in text, the argument or flag name.
 func parseUnitAmount(unit fleet.Unit, name, text string) (int, error) {
 	amount, err := unit.ParseAmount(text)
 	if err != nil {
@@ -64,23 +88,28 @@ func parseUnitAmount(unit fleet.Unit, name, text string) (int, error) {
 	return amount, nil
 }
 
-// recheckPrice returns an error if w has learned a unit since the price of a received or previewed payment was read.
-func recheckPrice(command *cobra.Command, w *wallet.Wallet) error {
-	unit := w.Fleet().GetUnit()
-	for _, name := range []string{requireFlag, amountFlag} {
-		if _, err := unit.ParseAmount(getString(command, name)); err != nil && command.Flags().Changed(name) {
-			return fmt.Errorf("%w: the wallet learned the unit %s only after it had read --%s %s as a count of %s, "+
-				"so that price may be unpaid", wallet.ErrOutcomeUnknown, unit.Name, name, getString(command, name),
-				unit.FormatAmount(1))
-		}
+// recheckAmount returns commandErr, or else an error if the servers have shown, since the
+// command read a whole number without their answer, that the fleet may have a unit with decimals.
+func recheckAmount(command *cobra.Command, w *wallet.Wallet, commandErr error) error {
+	text, isUnconfirmed := command.Context().Value(unconfirmedAmountKey{}).(string)
+	if commandErr != nil || !isUnconfirmed {
+		return commandErr
 	}
-	return nil
+	err := confirmFleetBriefly(command, w)
+	switch unit := w.Fleet().GetUnit(); {
+	case unit.Decimals > 0:
+		return fmt.Errorf("%w: the wallet learned the unit %s only after it had read %s as a count of %s; "+
+			"check whether that amount was meant", wallet.ErrOutcomeUnknown, unit.Name, text, unit.FormatAmount(1))
+	case unit == (fleet.Unit{}) && errors.Is(err, wallet.ErrOutdatedFleet):
+		return fmt.Errorf("%w: the wallet has read %s as a count of coins, but lacks a succession that may add a unit; "+
+			"check whether that amount was meant", wallet.ErrOutcomeUnknown, text)
+	default:
+		return nil
+	}
 }
 
 // getAmountFlag returns the amount of the flag name, or 0 if it is not set.
 func getAmountFlag(command *cobra.Command, w *wallet.Wallet, name string) (int, error) {
-	if !command.Flags().Changed(name) {
-		return 0, nil
-	}
-	return parseAmount(command, w, "--"+name, getString(command, name))
+	_, amount, err := parseAmounts(command, w, nil, name)
+	return amount, err
 }

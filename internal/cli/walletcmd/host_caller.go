@@ -55,8 +55,9 @@ func useHostCaller(command *cobra.Command, accountID, amountText string, use fun
 	return useOpened(command, wallet.OpenHost, func(host *wallet.Host, _ string) error {
 		if account, err := host.Wallet(accountID); err == nil { // The request reports a missing or closed account.
 			if err := learnUnit(command, account, amountText); err != nil {
-				return fmt.Errorf("AMOUNT: %w", err)
+				return err
 			}
+			return recheckAmount(command, account, run(openedHost{host}))
 		}
 		return run(openedHost{host})
 	})

@@ -51,11 +51,7 @@ If the command is killed or lacks a quorum, the same command line finishes that 
 }
 
 func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error {
-	amount, err := parseAmount(command, w, "AMOUNT", arguments[0])
-	if err != nil {
-		return err
-	}
-	denomination, err := getAmountFlag(command, w, denominationFlag)
+	amount, denomination, err := parseAmounts(command, w, arguments, denominationFlag)
 	if err != nil {
 		return err
 	}
@@ -74,12 +70,12 @@ func runMint(command *cobra.Command, arguments []string, w *wallet.Wallet) error
 	}
 	// The prompt stands between two calls, so that it does not use up --timeout.
 	if err := runTransfer(command, w, "Minted", mint, request); !errors.Is(err, wallet.ErrNoRepeat) {
-		return err
+		return recheckAmount(command, w, err)
 	}
 	question := fmt.Sprintf("Create %s? A coin cannot be destroyed.", w.Fleet().GetUnit().FormatAmount(amount))
 	if err := cli.Confirm(command, question); err != nil {
 		return err
 	}
 	request.Deferral.RepeatsOnly = false
-	return runTransfer(command, w, "Minted", mint, request)
+	return recheckAmount(command, w, runTransfer(command, w, "Minted", mint, request))
 }

@@ -118,10 +118,7 @@ func runWithPayment(run func(command *cobra.Command, w *wallet.Wallet, payment *
 				}
 				return err
 			}
-			if err := run(command, w, payment); err != nil {
-				return err
-			}
-			return recheckPrice(command, w)
+			return recheckAmount(command, w, run(command, w, payment))
 		})
 	})
 }

@@ -62,12 +62,8 @@ func runSend(command *cobra.Command, arguments []string, w *wallet.Wallet) (err 
 	}
 	if (len(arguments) == 0) == (len(request.Coins) == 0) {
 		return buildUsageError("expected either AMOUNT or --%s", coinsFlag)
-	} else if len(arguments) == 1 {
-		if request.Amount, err = parseAmount(command, w, "AMOUNT", arguments[0]); err != nil {
-			return err
-		}
 	}
-	request.MaxAmount, err = getAmountFlag(command, w, maxFlag)
+	request.Amount, request.MaxAmount, err = parseAmounts(command, w, arguments, maxFlag)
 	if err != nil {
 		return err
 	}
