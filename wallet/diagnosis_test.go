@@ -27,6 +27,7 @@ func requireCause(t *testing.T, err error, expected string) {
 func TestErrorsNameUnreachableServers(t *testing.T) {
 	w := createTestWallet(t, 1)
 	payment, export := sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment, must(w.ExportWatchOnly())
+	receive := func(ctx context.Context) error { return must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err() }
 	runWithoutQuorum(t, func(context.Context) {
 		for _, call := range []func(context.Context) error{
 			func(ctx context.Context) error { return must(w.Check(ctx, wallet.CheckRequest{})).Err() },
@@ -38,6 +39,7 @@ func TestErrorsNameUnreachableServers(t *testing.T) {
 				_, err := w.Mint(ctx, wallet.MintRequest{KeyPath: localFleet.GetMintKeyPath(), Count: 1})
 				return err
 			},
+			receive, receive, // The second is a repeat.
 		} {
 			// No call ends earlier, so the timeout only bounds how long a sync before the first request may take.
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
