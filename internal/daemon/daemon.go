@@ -229,6 +229,7 @@ func (p *process) runNode(ctx context.Context, coins *store.Store) (err error) {
 		Self: p.self, Size: p.Fleet.Size(), Fleet: p.Fleet.ID, ChannelKey: p.Identity.GetChannelKey(), IdentityKey: p.Identity.SigningKey, ListIdentityKeys: p.listIdentityKeys,
 		Store: coins, Driver: running, StartWorker: workers.Go, Logger: p.Logger, Observer: p.metrics.NewObserver(),
 	}
+	config.MinLogicalTime = p.readProbedTime(coins.Position())
 	config.Observer.Install, config.Observer.Sync = p.OnInstall, p.OnSync
 	if p.WrapDriver != nil {
 		config.Driver = p.WrapDriver(config.Driver)

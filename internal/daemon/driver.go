@@ -69,7 +69,7 @@ func (p *process) runLoops(ctx context.Context, running *runningNode) error {
 		p.runSubscriptionJournals(ctx, running.node)
 	})
 	loops.Go(func() { p.runSelfChecks(ctx) })
-	loops.Go(func() { p.runDiskProbes(ctx, running.store) })
+	loops.Go(func() { p.runDiskProbes(ctx, running) })
 	loops.Go(func() { p.runHealthChecks(ctx, running) })
 	loops.Go(func() { p.watchRevocations(ctx) })
 	loops.Go(func() {

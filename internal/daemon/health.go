@@ -2,11 +2,9 @@ package daemon
 
 import (
 	"context"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
-	"example.com/lodestone/internal/store"
 	"example.com/lodestone/internal/wire"
 )
 
@@ -16,9 +14,6 @@ const (
 	healthCheckInterval = 500 * time.Millisecond
 	// maxContactGap is the longest time between two checks with a quorum that does not count as an absence.
 	maxContactGap = healthCheckInterval * 3 / 2
-	// An idle server commits nothing, so it syncs diskProbeName in the data directory every diskProbeInterval.
-	diskProbeName     = "disk-probe"
-	diskProbeInterval = 10 * time.Second
 )
 
 // health holds the faults and boot-clock times that a Node, which sees neither its syncs nor its pauses, cannot report.
@@ -54,25 +49,6 @@ func (h *health) getContactDuration(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - time.Duration(h.contactStartedAt.Load())
-}
-
-// runDiskProbes times a durable write to the data directory until ctx ends, unless the server has written its log meanwhile.
-func (p *process) runDiskProbes(ctx context.Context, coins *store.Store) {
-	// The commits report a disk that fails, so only the duration of a probe matters.
-	file, err := p.FS.Create(filepath.Join(p.DataDirectory, diskProbeName))
-	if err != nil {
-		return
-	}
-	defer file.Close()
-	position := coins.Position()
-	for ticks := time.Tick(diskProbeInterval); waitForValue(ctx, ticks); position = coins.Position() {
-		if coins.Position() == position {
-			p.health.probeStartedAt.Store(int64(readBootClock()))
-			_, _ = file.WriteAt([]byte{0}, 0)
-			_ = file.Sync()
-			p.health.probeStartedAt.Store(0)
-		}
-	}
 }
 
 // runHealthChecks records contact with a quorum, and logs stalls and wallets' other wire versions, until ctx ends.

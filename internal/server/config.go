@@ -64,6 +64,8 @@ type Config struct {
 	// Logger receives recovery events. It may be nil.
 	Logger   *slog.Logger
 	Observer Observer
+	// MinLogicalTime is 0, or a result of Node.GetLogicalTime from after the last change of Store. The clock resumes from it.
+	MinLogicalTime time.Duration
 }
 
 // Observer receives measurements. Each function may be nil, may run

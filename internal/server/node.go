@@ -56,6 +56,7 @@ func NewNode(config Config) (*Node, error) {
 		return nil, fmt.Errorf("start server %d: %w", config.Self, err)
 	}
 	shared := members.GetShared()
+	shared.Clock.Advance(config.MinLogicalTime, startedAt)
 	var secret [32]byte
 	random.Fill(secret[:])
 	n.relay = relay.New(config.Self, config.Size, config.Driver, uint32(random.Uint64()))
@@ -94,6 +95,11 @@ func (n *Node) SetValueTable(table coin.ValueTable) { n.writer.transfers.SetValu
 func (n *Node) ApplySuccession(sequence uint8, mintKey ed25519.PublicKey, replaced quorum.Set) {
 	n.writer.transfers.SetMintKey(mintKey)
 	n.writer.RunStep(func(*step.Step) { n.writer.members.ApplySuccession(sequence, replaced) })
+}
+
+// GetLogicalTime returns the reading of the fleet's logical clock. It takes no lock.
+func (n *Node) GetLogicalTime() time.Duration {
+	return n.writer.members.GetShared().Clock.GetTime(n.driver.Now())
 }
 
 // Tick runs timeouts and periodic work.
