@@ -5,6 +5,7 @@ package test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"example.com/lodestone/wallet"
@@ -182,8 +183,16 @@ func TestRepeatedCancelFinishesThePendingOne(t *testing.T) {
 
 	result, err = payer.Cancel(f.newContext(longTimeout), wallet.CancelRequest{Coins: []wallet.CoinID{wallet.CoinID(coins[0].Coin)}})
 	payer.checkTransfer(result, err, 1, wallet.OutcomeSaved)
-	// The repeat of the first request reports its whole operation, and ends it.
-	payer.cancelPayments(2, wallet.OutcomeSaved)
+	// The repeat of the first request reports its whole operation, and ends it. Each coin is saved for one request.
+	result, err = payer.Cancel(f.newContext(longTimeout), wallet.CancelRequest{All: true})
+	requireNoError(t, err)
+	expected := []wallet.CoinOutcome{
+		{ID: wallet.CoinID(coins[0].Coin), Outcome: wallet.OutcomeAlreadyReceived},
+		{ID: wallet.CoinID(coins[1].Coin), Outcome: wallet.OutcomeSaved},
+	}
+	if !result.IsRepeat || !slices.Equal(result.Coins, expected) {
+		t.Fatalf("the outcomes are %v with IsRepeat %t, expected a repeat with %v", result.Coins, result.IsRepeat, expected)
+	}
 	payer.cancelPayments(0, wallet.OutcomeSaved)
 	f.newWallet().receivePayment(payment, wallet.OutcomeTaken)
 }
