@@ -26,6 +26,9 @@ func (w *world) finishRound() (isReusable bool) {
 	for _, p := range w.parties {
 		w.settleParty(ctx, p)
 	}
+	if w.installations[0].hasGap {
+		w.deliverStoredTransfers(ctx)
+	}
 	// The checks read what is durable, while nothing else runs.
 	w.isRunning = false
 	for _, n := range w.installations {
@@ -129,6 +132,22 @@ func (w *world) settleParty(ctx context.Context, p *party) {
 	w.requireSuccess(fmt.Sprint("rotate --restored of ", p), err)
 	if p.restoreID = owner.Gap().RestoreID; p.restoreID != 0 {
 		w.requireSuccess(fmt.Sprint("acknowledgement of ", p), owner.AcknowledgeGap(p.restoreID))
+	}
+}
+
+// deliverStoredTransfers ends the transfers that have waited for the acknowledgement, which the host would do at any time.
+func (w *world) deliverStoredTransfers(ctx context.Context) {
+	for _, a := range w.actions {
+		if a.kind != actionTransfer || !a.isUncertain {
+			continue
+		}
+		if _, err := a.party.getWallet().OperationByKey(a.key); err == nil {
+			_, err = a.run(ctx)
+			w.logf("%v after the acknowledgement: %v", a, err)
+		}
+	}
+	for _, p := range w.parties[:accountCount] {
+		w.settleParty(ctx, p)
 	}
 }
 
