@@ -46,7 +46,7 @@ func (p *process) isInRepairStorm() bool {
 // requests. A failure is not fatal: the log still holds every change.
 func (p *process) runCheckpoints(ctx context.Context, coins *store.Store, requests <-chan struct{}) {
 	for waitForValue(ctx, requests) {
-		tuneHeap(coins.BlockCount())
+		tuneHeap(coins.CountOccupiedBlocks())
 		err := coins.FinishArchive()
 		if p.recordCheckpoint(err); err != nil {
 			p.Logger.Error("cannot archive the discarded data; checkpoints fail until then", "error", err)

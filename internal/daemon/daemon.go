@@ -151,7 +151,7 @@ func (p *process) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tuneHeap(coins.BlockCount())
+	tuneHeap(coins.CountOccupiedBlocks())
 	if p.OnTableLoaded != nil {
 		go func() {
 			_ = coins.WaitLoaded() // runStore handles the error.

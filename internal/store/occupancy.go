@@ -9,6 +9,23 @@ func (s *Store) FindNextBlock(first int) int { return s.table.findWrittenBlock(f
 // HasBlocks reports whether a block from first to before end was ever written.
 func (s *Store) HasBlocks(first, end int) bool { return s.table.findWrittenBlock(first, end) < end }
 
+// CountOccupiedBlocks is BlockCount without the gaps: it counts each segment's blocks up to its highest written one.
+// During a background load it may return more.
+func (s *Store) CountOccupiedBlocks() (count int) {
+	for _, owner := range s.table.getSegments() {
+		switch {
+		case owner == nil:
+		case owner.isLoading():
+			count += segmentBlockCount
+		default:
+			owner.lock()
+			count += len(owner.blocks)
+			owner.mutex.Unlock()
+		}
+	}
+	return count
+}
+
 // findWrittenBlock returns the lowest written block from first to before end, or end.
 // Every block of a segment that is not loaded yet counts as written.
 func (t *table) findWrittenBlock(first, end int) int {

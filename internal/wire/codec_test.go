@@ -112,7 +112,7 @@ var peerFormat = format{
 	name: "peer_messages",
 	examples: []any{
 		&Heartbeat{Process: 1, Epoch: 2, HasIncarnation: true, Serving: true, MACKey: [32]byte{3}, Own: LogPosition{4, 5}, Seen: LogPosition{6, 7},
-			Incarnations: 8, Clock: 9 * time.Second, BlockCount: 10, EmptyRanges: []byte{6}, Live: 12, IsDiscarded: true, MergedRevision: 13, Set: exampleSet},
+			Incarnations: 8, Clock: 9 * time.Second, BlockCount: 10, EmptyRanges: []uint16{1, 3}, Live: 12, IsDiscarded: true, MergedRevision: 13, Set: exampleSet},
 		&Heartbeat{Process: 1, IsMigrating: true, Sequence: 300, Echo: 2, GenerationCeiling: 3},
 		&SetRead{Exchange: exchange},
 		&SetReply{Exchange: exchange, Process: 1, Serving: true, Set: exampleSet},
@@ -225,6 +225,7 @@ func TestMessagesOutsideLimitsAreMalformed(t *testing.T) {
 		"too many results":          {replyFormat, Reply{Op: OpFix, Results: make([]replica.Result, MaxRequestCoins+1)}},
 		"incarnation of server 25":  {peerFormat, &SetReply{Set: []replica.Incarnation{{Server: 25}}}},
 		"block past the last coin":  {peerFormat, &Compare{Blocks: []BlockSketch{{Block: 1 << 32 / BlockSize}}}},
+		"run without an end":        {peerFormat, &Heartbeat{EmptyRanges: []uint16{1}}},
 		"partial sketch word":       {peerFormat, &Compare{Blocks: []BlockSketch{{Sketch: []byte{1}}}}},
 		"too many blocks":           {peerFormat, &Compare{Blocks: make([]BlockSketch, MaxComparedBlocks+1)}},
 		"offset past the block":     {peerFormat, &CompareReply{Blocks: []BlockReport{{Idle: []BlockRecord{{Offset: BlockSize}}}}}},

@@ -50,9 +50,9 @@ type Heartbeat struct {
 	Clock time.Duration
 	// BlockCount is one more than the sender's highest non-empty block.
 	BlockCount uint32
-	// EmptyRanges has bit i%8 of byte i/8 set only if the sender stores nothing in the
-	// MaxComparedBlocks blocks of range i. It is empty unless the receiver may be catching up.
-	EmptyRanges []byte
+	// EmptyRanges holds, strictly ascending, the first index and the exclusive end of each run of ranges in which the sender
+	// stores nothing. A range has MaxComparedBlocks blocks. It is empty unless the receiver may be catching up.
+	EmptyRanges []uint16
 	// Live holds the servers whose heartbeats reach the sender.
 	Live quorum.Set
 	// MergedRevision identifies the receiver's latest set that the sender has merged.

@@ -71,6 +71,8 @@ type progress struct {
 	// finished has an element for each block of this server or a peer.
 	finished      []bool
 	finishedCount int
+	// skippedCount of the finished blocks are empty everywhere. occupiedCount is the most blocks that one peer stores.
+	skippedCount, occupiedCount int
 	// Each block below firstUnfinished is finished, and each below nextBlock is finished or in flight.
 	firstUnfinished, nextBlock int
 	// comparisons holds the latest attempt at each range in flight. All are of one epoch.
@@ -115,9 +117,11 @@ func (c *CatchUp) Start(now time.Duration) { c.progress = progress{startedAt: no
 // Reset forgets the latest catch-up.
 func (c *CatchUp) Reset() { c.progress = progress{} }
 
-// GetProgress returns the finished and total blocks of the latest catch-up.
-func (c *CatchUp) GetProgress() (finishedCount, blockCount int) {
-	return c.finishedCount, len(c.finished)
+// GetProgress returns the compared and total blocks of the latest catch-up, both without the ranges that nobody stores.
+// The total is an estimate until every block is finished.
+func (c *CatchUp) GetProgress() (comparedCount, blockCount int) {
+	comparedCount = c.finishedCount - c.skippedCount
+	return comparedCount, comparedCount + min(len(c.finished)-c.finishedCount, max(c.occupiedCount-comparedCount, 1))
 }
 
 // GetCounts returns the coins adopted and the bytes received since the process started.
@@ -180,6 +184,7 @@ func (c *CatchUp) Tick(s *step.Step) Outcome {
 	blockCount := max(len(c.finished), c.store.BlockCount())
 	for peer := range peers.Members() {
 		blockCount = max(blockCount, int(c.members.GetHeartbeat(peer).BlockCount))
+		c.occupiedCount = max(c.occupiedCount, c.members.CountOccupiedBlocks(peer))
 	}
 	c.finished = append(c.finished, make([]bool, blockCount-len(c.finished))...)
 	if c.finishedCount == blockCount && c.isHorizonTooHigh {
@@ -212,9 +217,11 @@ func (c *CatchUp) startNewComparisons(s *step.Step, peers quorum.Set) {
 		case c.finished[c.nextBlock]:
 			c.nextBlock++
 		case c.isRangeEmpty(segment, peers):
+			previousCount := c.finishedCount
 			for ; c.nextBlock < endBlock; c.nextBlock++ {
 				c.markFinished(c.nextBlock)
 			}
+			c.skippedCount += c.finishedCount - previousCount
 		default:
 			blocks := c.admitRange(c.nextBlock, endBlock, s.Now)
 			if blocks == nil {

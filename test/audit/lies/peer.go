@@ -133,9 +133,7 @@ func forgeHeartbeat(heartbeat *wire.Heartbeat) {
 		heartbeat.Seen.Position += 1 << 20
 	case 1: // It claims that the fleet has no coins.
 		heartbeat.BlockCount = 0
-		for index := range heartbeat.EmptyRanges {
-			heartbeat.EmptyRanges[index] = 0xff
-		}
+		heartbeat.EmptyRanges = []uint16{0, 0xffff}
 	case 2:
 		heartbeat.Clock = pickValue(0, heartbeat.Clock+24*time.Hour)
 	case 3:
