@@ -94,6 +94,9 @@ func (r *testRelay) SendPackets(packets []wire.Packet) {
 }
 
 func (w *testWallet) SendToRelay(_ coin.ServerIndex, address netip.AddrPort, packet []byte) {
+	if w.dropOversized(packet) {
+		return
+	}
 	w.fleet.relayPacketCount++
 	r := w.fleet.relays[address.Port()]
 	r.receive(func() { r.HandlePackets([]wire.Packet{{Data: packet}}) })
@@ -168,4 +171,21 @@ func TestStormSurvivesTheLossOfEveryRelayWhileItHoldsFixes(t *testing.T) {
 	f.waitUntil("every wallet has its result", wire.PollInterval, func() bool {
 		return !slices.ContainsFunc(f.wallets, func(w *testWallet) bool { return !w.isConfirmed() })
 	})
+}
+
+func TestWalletLeavesASeparateRelayThatItsFixDoesNotReach(t *testing.T) {
+	t.Parallel()
+	const coinCount = 20
+	f := newWalletFleet(t, coinCount, 10*time.Millisecond)
+	f.startRelays()
+	f.runFor(time.Second)
+	f.startWallets(coinCount)
+	if count := f.sumRelayCounts(func(s relaynode.Status) int { return s.Gateway.Subscribers }); count != 1 {
+		t.Fatalf("the relays have %d subscribers, expected 1", count)
+	}
+	w := f.wallets[0]
+	w.mtu = 900
+	f.wipeTarget()
+	f.waitUntil("a fix is dropped", 10*time.Second, func() bool { return w.oversizedCount > 0 })
+	f.waitUntil("every coin is healed", 10*time.Second, func() bool { return f.countMissingNumbers(f.size.All()) == 0 })
 }

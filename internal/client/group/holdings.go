@@ -63,5 +63,8 @@ func (h *holdings) HandleRunEnd(coin.ServerIndex) {}
 
 func (h *holdings) HandleRelayTimeout(relay coin.ServerIndex) { h.subscriber.RenewAfterSilence(relay) }
 
+// LeaveSeparateRelay does nothing, because a host accepts no referral.
+func (h *holdings) LeaveSeparateRelay() {}
+
 // ScheduleRepair follows a horizon, for which applyEntries has begun a sweep.
 func (h *holdings) ScheduleRepair(quorum.Set, ...coin.ID) {}

@@ -39,4 +39,6 @@ type Holdings interface {
 	HandleRunEnd(target coin.ServerIndex)
 	// HandleRelayTimeout precedes a run's move away from relay, which has stopped answering.
 	HandleRelayTimeout(relay coin.ServerIndex)
+	// LeaveSeparateRelay moves the subscription and the parts from a separate relay to its server.
+	LeaveSeparateRelay()
 }

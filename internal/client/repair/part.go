@@ -185,7 +185,12 @@ func (p *part) handleRelayReply(_ *rpc.Call, reply *wire.Reply) {
 		p.openTickets(progress)
 	case p.fix != nil && e.Now()-p.fixSentAt > p.run.rpc.GetMinRoundTrip():
 		p.usesStream = p.usesStream || p.fixSendCount >= maxFixDatagramCount && e.Now()-p.ticketedAt > minFixLossTime
-		p.sendFix()
+		// A separate relay takes only datagrams. Leaving it repeats the request at its server, which collects new tickets.
+		if p.usesStream && p.run.rpc.GetRelayID(p.relay) != 0 {
+			p.run.target.scheduler.holdings.LeaveSeparateRelay()
+		} else {
+			p.sendFix()
+		}
 	}
 }
 

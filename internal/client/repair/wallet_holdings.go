@@ -90,3 +90,5 @@ func (h *walletHoldings) HandleRunEnd(target coin.ServerIndex) {
 func (h *walletHoldings) HandleRelayTimeout(relay coin.ServerIndex) {
 	h.subscriber.RenewAfterSilence(relay)
 }
+
+func (h *walletHoldings) LeaveSeparateRelay() { h.subscriber.LeaveRelay() }

@@ -134,7 +134,7 @@ func (s *Subscriber) transmitPoll(sub *subscription) {
 			s.transmitPoll(sub)
 			return
 		}
-		if sub == &s.subscriptions[0] && s.leaveRelay() {
+		if sub == &s.subscriptions[0] && s.LeaveRelay() {
 			return
 		}
 		s.rpc.Serving, s.disruptedAt = s.rpc.Serving.Without(sub.server), s.rpc.Engine.Now()

@@ -38,9 +38,9 @@ func (s *Subscriber) handleReferral(sub *subscription, k *rpc.Call, reply *wire.
 	s.scheduler.HandleStamp(k.Server, reply.Stamp)
 }
 
-// leaveRelay moves the primary subscription from its separate relay to that relay's server.
+// LeaveRelay moves the primary subscription from its separate relay to that relay's server.
 // It reports whether there was such a relay.
-func (s *Subscriber) leaveRelay() bool {
+func (s *Subscriber) LeaveRelay() bool {
 	primary := &s.subscriptions[0]
 	if !s.rpc.LeaveRelay(primary.server) {
 		return false

@@ -13,7 +13,7 @@ import (
 func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire.Reply) {
 	switch {
 	case reply == nil:
-		s.leaveRelay()
+		s.LeaveRelay()
 		return
 	case reply.Status != wire.StatusOK:
 		return
@@ -22,7 +22,7 @@ func (s *Subscriber) handlePollReply(sub *subscription, k *rpc.Call, reply *wire
 		return
 	case reply.Notice.IsPartnerRelayLost && reply.Notice.Sequence == s.sequence:
 		// The tickets of a push are used first, since a poll would void them.
-		defer s.leaveRelay()
+		defer s.LeaveRelay()
 	}
 	s.deliverResults(k, reply.Notice)
 	notice := reply.Notice
