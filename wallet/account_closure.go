@@ -26,7 +26,8 @@ func (w *Wallet) finishOwnTransfers(ctx context.Context, options CloseAccountOpt
 		return err
 	}
 	if len(ids) > 0 && !options.AllowCoins {
-		return fmt.Errorf("%w: transfer %d of wallet %q is unfinished, and may return change or a refund",
+		return fmt.Errorf("%w: transfer %d of wallet %q is unfinished or has a damaged payee, "+
+			"and may return change or a refund",
 			ErrNotEmpty, ids[0], w.ID())
 	}
 	for _, id := range ids {
@@ -40,6 +41,7 @@ func (w *Wallet) finishOwnTransfers(ctx context.Context, options CloseAccountOpt
 
 // listUnfinishedTransfers returns the IDs of the addressed sends of w that are open, or whose payees may still pay
 // change or a refund. Only the payees know that, so it reads the whole history for their IDs.
+// A damaged payee counts unless it has paid back exactly the change that this history shows as due.
 // It reads in the order in which the coins move, and so misses no transfer that was stored before the call.
 func (w *Wallet) listUnfinishedTransfers() (ids []uint64, err error) {
 	if err := w.store.Sync(); err != nil {
@@ -52,21 +54,26 @@ func (w *Wallet) listUnfinishedTransfers() (ids []uint64, err error) {
 	for _, send := range openSends {
 		ids = append(ids, send.ID)
 	}
-	lastSendIDs := map[string]uint64{}
+	lastSendIDs, changeDue := map[string]uint64{}, map[string]int64{}
 	for record, err := range w.store.ListSummaries(0, true) {
 		if err != nil {
 			return nil, err
 		}
-		if record.IsAddressed() && record.Repayment == nil {
+		if record.Peer == nil || record.Repayment != nil {
+			continue
+		}
+		if record.IsAddressed() {
 			lastSendIDs[record.Peer.Account] = record.ID
 		}
+		changeDue[record.Peer.Account] += computeChangeDue(record)
 	}
 	for payeeID, lastSendID := range lastSendIDs {
 		keys, err := w.host.listRepayingKeys(payeeID, w.ID())
-		if errors.Is(err, ErrCorrupt) {
-			ids = append(ids, lastSendID)
-		} else if err != nil {
+		if err != nil && !errors.Is(err, ErrCorrupt) {
 			return nil, err
+		}
+		if err != nil && changeDue[payeeID] != 0 {
+			ids = append(ids, lastSendID)
 		}
 		for _, key := range keys {
 			id, _ := strconv.ParseUint(key[strings.LastIndex(key, ":")+1:], 10, 64) // See operation.BuildPeerKey.
@@ -75,6 +82,18 @@ func (w *Wallet) listUnfinishedTransfers() (ids []uint64, err error) {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), nil
+}
+
+// computeChangeDue returns by how much record, a step of a transfer that this wallet pays, changes what its payee owes.
+func computeChangeDue(record *operation.Record) int64 {
+	switch amounts := record.SumAmounts(); {
+	case record.Kind == operation.KindReceive:
+		return -amounts[operation.StatusSaved] - amounts[operation.StatusAdopted]
+	case record.Kind == operation.KindSend && amounts[operation.StatusGone] > 0:
+		return amounts[operation.StatusGone] - record.Peer.Amount
+	default:
+		return 0
+	}
 }
 
 // listRepayingKeys returns the keys of the receives in payeeID from payerID that are unsettled,
