@@ -109,7 +109,7 @@ Thirteen earlier runs, on earlier commits and partly with selected faults, had a
 ## Findings
 
 **A wallet without a copy or a gap can withhold a refund.** In one run, 11 of the 255 partly saved all-or-nothing receives of intact wallets ended with `is_withheld`.
-Each had an `uncertain` coin. The manual allowed that in one clause, but named only a copy as the cause. It is now [a known issue](open-bugs.md#a-refund-that-is-withheld-without-a-copy), and `intact_wallet_withholds_nothing` exempts exactly that case.
+Each had an `uncertain` coin. The manual allowed that in one clause, but named only a copy as the cause. It [has been fixed since](bugs/change-and-refund-rule.md). In these runs, `intact_wallet_withholds_nothing` exempted exactly that case.
 The five runs above had 3 to 10 such receives each.
 
 **Delays, which no promise bounds.** With only rollbacks, the median `receive` took 33 ms before the lies and 80 ms during them, in one run.

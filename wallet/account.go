@@ -103,7 +103,6 @@ func (w *Wallet) attemptClosure(ctx context.Context, options CloseAccountOptions
 			err = errTransferPending
 		}
 		if err == nil {
-			w.storeHostGap(locked)
 			w.store.CloseAccount()
 			locked.Close(ErrAccountClosed)
 			w.events.close()
@@ -147,14 +146,24 @@ func (w *Wallet) checkAccount(request *operation.Request) error {
 }
 
 // WalletForRepeat is [Host.Wallet] that also returns a closed account if it has an operation with the idempotency key.
-// That wallet gives the results of its stored transfers, and refuses every change.
+// That wallet gives the results of its stored transfers, and refuses every change. While an open [Gap] may hide
+// an operation with key, [ErrOutcomeUnknown] replaces [ErrNotExist] and [ErrAccountClosed].
 func (h *Host) WalletForRepeat(id, key string) (*Wallet, error) {
+	return h.WalletForRepeatWithRestoreID(id, key, 0)
+}
+
+// WalletForRepeatWithRestoreID is [Host.WalletForRepeat] for a key that was created under restoreID, which may be 0.
+func (h *Host) WalletForRepeatWithRestoreID(id, key string, restoreID RestoreID) (*Wallet, error) {
 	w, err := h.findAccount(id)
-	if err != nil || !w.store.IsAccountClosed() {
+	if errors.Is(err, ErrNotExist) {
+		return nil, h.refuseUnknownKey(id, key, restoreID, err)
+	} else if err != nil || !w.store.IsAccountClosed() {
 		return w, err
 	}
-	if hasKey, err := w.hasSyncedKey(key); err != nil || !hasKey {
-		return nil, cmp.Or(err, fmt.Errorf("wallet %q: %w", id, ErrAccountClosed))
+	if hasKey, err := w.hasSyncedKey(key); err != nil {
+		return nil, err
+	} else if !hasKey {
+		return nil, h.refuseUnknownKey(id, key, restoreID, fmt.Errorf("wallet %q: %w", id, ErrAccountClosed))
 	}
 	return w, nil
 }

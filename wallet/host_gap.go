@@ -70,6 +70,21 @@ func (h *Host) ConfirmMove() error {
 	})
 }
 
+// refuseUnknownKey returns refusal, which denies that the missing or closed account id has an operation with key.
+// It returns [ErrOutcomeUnknown] instead if an open gap may hide one. restoreID is that of the key, or 0.
+func (h *Host) refuseUnknownKey(id, key string, restoreID RestoreID, refusal error) error {
+	gap := h.database.GetGap()
+	// The acknowledgement of the host's gap leaves it open in a closed account, and covers that account's callers too.
+	if account, _ := h.database.Catalog.FindAccount(id); account.IsGapOpen && account.RestoreID != gap.RestoreID {
+		gap = walletstore.Gap{RestoreID: account.RestoreID, IsOpen: true}
+	}
+	if key == "" || !gap.IsOpen || findRestoreID(key, restoreID) == gap.RestoreID {
+		return refusal
+	}
+	return fmt.Errorf("%w: %s, and the open gap %s may hide an earlier request with this idempotency key; "+
+		"this call changed nothing", ErrOutcomeUnknown, refusal.Error(), gap.RestoreID)
+}
+
 // findGap returns the ID and the gap of an open account for whose gap isMatch is true, or the zero values.
 // A closed one says nothing about the host: its user may have spent its coins from an earlier release's export.
 func (h *Host) findGap(isMatch func(client.Gap) bool) (id string, gap client.Gap, err error) {
@@ -116,16 +131,36 @@ func (h *Host) spreadGap() error {
 		slog.Warn("the servers show a transfer that the wallet has no record of: "+
 			"it has returned to an earlier state, or a copy is in use; a restore will find the coins",
 			"wallet", id, "restore_id", gap.RestoreID)
-		// A caller may hold a wallet that is in memory, so those get the gap first.
-		beginGap := func(w *Wallet) error {
-			w.client.BeginGap(gap.RestoreID, gap.Cause)
+		return h.beginGapInAccounts(gap, h.selectAccounts(func(*walletstore.Account) bool { return true }))
+	})
+}
+
+// beginGapInAccounts begins gap in the accounts numbers, which include every closed one that lacks it.
+func (h *Host) beginGapInAccounts(gap *walletstore.Gap, numbers []uint32) error {
+	gap.IncludesClosedAccounts = true
+	// A caller may hold a wallet that is in memory, so those get the gap first.
+	isEvicted := func(number uint32) bool { return h.wallets.Find(number) == nil }
+	loaded := slices.DeleteFunc(slices.Clone(numbers), isEvicted)
+	return h.visitWallets(append(loaded, numbers...), func(w *Wallet) (err error) {
+		w.client.BeginGap(gap.RestoreID, gap.Cause)
+		if !w.isClosedAccount() {
 			return nil
 		}
-		numbers := h.selectAccounts(func(*walletstore.Account) bool { return true })
-		isEvicted := func(number uint32) bool { return h.wallets.Find(number) == nil }
-		loaded := slices.DeleteFunc(slices.Clone(numbers), isEvicted)
-		return h.visitWallets(append(loaded, numbers...), beginGap)
+		// A closure since the lookup has ended the client of w.
+		if w, err = h.loadWalletInService(w.store.GetNumber()); w != nil {
+			w.client.BeginGap(gap.RestoreID, gap.Cause)
+		}
+		return err
 	})
+}
+
+// completeClosedAccounts gives them the only kind of gap that releases up to v0.5.0 began in the open accounts alone.
+func (h *Host) completeClosedAccounts(gap *walletstore.Gap) error {
+	if gap.Cause != ledger.CauseUnexplainedTransfer || gap.IncludesClosedAccounts {
+		return nil
+	}
+	lacksGap := func(a *walletstore.Account) bool { return a.IsClosed && a.RestoreID != gap.RestoreID }
+	return h.beginGapInAccounts(gap, h.selectAccounts(lacksGap))
 }
 
 // scheduleGapSpread runs spreadGap soon, and then has Run search. It does not block.
@@ -167,7 +202,10 @@ func (h *Host) completeGaps() error {
 		if isBegun.Load() {
 			*gap = next
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return h.completeClosedAccounts(gap)
 	})
 	if err != nil {
 		return err

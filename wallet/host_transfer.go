@@ -98,7 +98,7 @@ func (h *Host) storeTransfer(ctx context.Context, request *TransferRequest) (*Wa
 		return nil, operation.Result{}, err
 	}
 	for {
-		payer, err := h.WalletForRepeat(request.From, request.IdempotencyKey)
+		payer, err := h.WalletForRepeatWithRestoreID(request.From, request.IdempotencyKey, request.RestoreID)
 		if err == nil && payer.isClosedAccount() {
 			payer, err = h.ClosedAccount(request.From)
 		}

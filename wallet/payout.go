@@ -1,10 +1,10 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
-	"example.com/lodestone/internal/client"
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/walletstore"
 )
@@ -28,7 +28,7 @@ func (h *Host) ClosedAccount(id string) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.copyGap(payout)
+	h.completePayoutGap(payout)
 	h.recent.retainWallet(payout)
 	return payout, nil
 }
@@ -48,34 +48,22 @@ func (h *Host) loadPayoutWallet(closed *Wallet) (*Wallet, error) {
 		payout := &Wallet{host: h, store: closed.store, isPayout: true}
 		payout.events.close()
 		payout.connectClient(key, entries)
-		h.copyGap(payout)
+		h.completePayoutGap(payout)
 		return payout, nil
 	})
 }
 
-// copyGap gives payout the latest gap of the host, or its confirmation as a move. The account has missed
-// that if it was closed at the same time, or under a release up to v0.5.0.
-func (h *Host) copyGap(payout *Wallet) {
+// completePayoutGap gives payout the gap of its unfinished restore, or the confirmation of the host's gap as a move.
+// The account has missed that if it was closed at the same time, or under a release up to v0.5.0.
+func (h *Host) completePayoutGap(payout *Wallet) {
 	switch gap := h.database.GetGap(); {
 	case gap.Cause == ledger.CauseMove && gap.RestoreID == payout.client.GetGap().RestoreID:
 		payout.client.ConfirmMove()
-	case gap.RestoreID != 0 && (gap.Cause != ledger.CauseMove || gap.IsOpen):
-		payout.client.BeginGap(gap.RestoreID, ledger.CauseRestore)
 	case payout.client.IsGapMissing():
-		payout.client.BeginGap(walletstore.GenerateRestoreID(), ledger.CauseRestore)
+		payout.client.BeginGap(cmp.Or(gap.RestoreID, walletstore.GenerateRestoreID()), ledger.CauseRestore)
 	}
 	if payout.client.IsRestoring() {
 		h.signalRestore()
-	}
-}
-
-// storeHostGap precedes the closure of w. A wallet that is newer than the host's latest gap gets that gap's ID,
-// so that copyGap does not take it for one that the closed account has missed.
-func (w *Wallet) storeHostGap(locked client.Locked) {
-	gap := w.host.database.GetGap()
-	if gap.RestoreID != 0 && !gap.IsOpen && locked.GetRestoreID() == 0 {
-		closedGap := client.Gap{RestoreID: gap.RestoreID, Cause: gap.Cause}
-		w.operations.Append([]client.Entry{closedGap.BuildStateEntry()}, nil)
 	}
 }
 

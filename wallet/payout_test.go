@@ -77,15 +77,7 @@ func TestClosedAccountGetsOnlyTheGapsThatFollowItsClosure(t *testing.T) {
 	directory := createDirectory()
 	host := createTestHost(t, directory)
 	closeFundedAccount(t, host, "alice", 1)
-	// A transfer that an open account cannot explain gives the whole host a gap.
-	carol := must(host.CreateWallet(t.Context(), "carol"))
-	must(carol.Mint(t.Context(), buildMintRequest(1, "")))
-	twin := rotateRestoredCoins(t, restoreBackup(t, must(carol.ExportAccount())).Wallet)
-	receivePayment(t, createTestWallet(t, 0).Wallet, sendCoins(t, twin, 1).Payment)
-	waitUntil(t, "the host has a gap", func() bool {
-		must(carol.Check(t.Context(), wallet.CheckRequest{}))
-		return host.Gap().IsOpen
-	})
+	beginUnexplainedGap(t, host)
 	requireError(t, host.AcknowledgeGap(host.Gap().RestoreID), nil)
 	requireError(t, errors.Join(host.Close(), os.Remove(filepath.Join(directory, "host.restored"))), nil)
 	host = must(wallet.OpenHost(t.Context(), directory, wallet.Options{}))

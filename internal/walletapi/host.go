@@ -88,7 +88,8 @@ func selectWallet(hasKey bool, serve serveFunc) serveFunc {
 func (c *call) loadWallet(hasKey bool) (err error) {
 	id := c.request.PathValue(walletParameter)
 	if hasKey {
-		c.wallet, err = c.host.WalletForRepeat(id, c.getKey())
+		restoreID, _ := c.getRestoreID() // The route reports an invalid header.
+		c.wallet, err = c.host.WalletForRepeatWithRestoreID(id, c.getKey(), restoreID)
 	} else {
 		c.wallet, err = c.host.Wallet(id)
 	}

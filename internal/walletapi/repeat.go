@@ -82,13 +82,14 @@ func (c *call) mayBeStored() bool {
 func (c *call) mayBeForgotten() bool {
 	w, err := c.findKeyWallet()
 	if w == nil {
-		return err != nil || c.host != nil && c.host.Gap().IsOpen
+		return err != nil
 	}
 	return w.Gap().IsOpen
 }
 
 // findKeyWallet returns the wallet of c's idempotency key. It returns neither a wallet nor an error if that wallet
-// does not exist, or is closed and lacks the key. A request can be refused before its route has selected the wallet.
+// does not exist, or is closed and lacks the key, and no gap may hide the key.
+// A request can be refused before its route has selected the wallet.
 func (c *call) findKeyWallet() (*wallet.Wallet, error) {
 	if c.wallet != nil || c.host == nil {
 		return c.wallet, nil

@@ -19,6 +19,8 @@ type Gap struct {
 	IsOpen    bool             `json:"is_open"`
 	// WasOpen is IsOpen before this gap.
 	WasOpen bool `json:"was_open"`
+	// IncludesClosedAccounts means that a gap with ledger.CauseUnexplainedTransfer has begun in the closed accounts too.
+	IncludesClosedAccounts bool `json:"includes_closed_accounts,omitempty"`
 }
 
 // GenerateRestoreID returns the ID for a new gap.

@@ -85,7 +85,7 @@ func (o openedHost) transfer(ctx context.Context, timeout time.Duration, request
 
 func (o openedHost) mint(ctx context.Context, timeout time.Duration, id string, request wallet.MintRequest,
 ) (wallet.TransferResult, error) {
-	w, err := o.host.WalletForRepeat(id, request.IdempotencyKey)
+	w, err := o.host.WalletForRepeatWithRestoreID(id, request.IdempotencyKey, request.RestoreID)
 	if err != nil {
 		return wallet.TransferResult{}, err
 	}
