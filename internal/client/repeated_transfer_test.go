@@ -16,7 +16,8 @@ func showRecord(reply *wire.Reply, wasSpent bool) {
 }
 
 // receiveUnderKey receives coin 9 from servers whose replies editVote changes or drops, and returns the holding.
-func (f *fakeFleet) receiveUnderKey(editVote func(server coin.ServerIndex, reply *wire.Reply) bool) Holding {
+func (f *fakeFleet) receiveUnderKey(expected Outcome, editVote func(server coin.ServerIndex, reply *wire.Reply) bool,
+) Holding {
 	f.t.Helper()
 	f.editReply = func(server coin.ServerIndex, request *wire.Request, reply *wire.Reply) bool {
 		return request.Op != wire.OpVote || editVote(server, reply)
@@ -29,8 +30,8 @@ func (f *fakeFleet) receiveUnderKey(editVote func(server coin.ServerIndex, reply
 		f.runFor(fakeRoundTrip)
 	}
 	holding, isHeld := f.client.GetHolding(9)
-	if len(results) != 1 || !isHeld {
-		f.t.Fatalf("the results are %+v, expected one held coin", results)
+	if len(results) != 1 || results[0].Outcome != expected || !isHeld {
+		f.t.Fatalf("the results are %+v, expected one held coin with outcome %v", results, expected)
 	}
 	return holding
 }
@@ -45,7 +46,7 @@ func TestDuplicatedBallotRestoresNoCoin(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		holding := f.receiveUnderKey(func(_ coin.ServerIndex, reply *wire.Reply) bool {
+		holding := f.receiveUnderKey(OutcomeSaved, func(_ coin.ServerIndex, reply *wire.Reply) bool {
 			showRecord(reply, true)
 			return true
 		})
@@ -94,7 +95,11 @@ func TestKeyedReceiveDuringASearchIsRestoredUnlessItsRecordIsNew(t *testing.T) {
 		f := startFakeFleet(t, 1)
 		f.client.BeginGap(1, ledger.CauseCopy)
 		lossEnd := f.now + lossDuration
-		holding := f.receiveUnderKey(func(server coin.ServerIndex, reply *wire.Reply) bool {
+		expected := OutcomeSaved
+		if test.isRestored { // Package operation attributes the adopted coin to its key.
+			expected = OutcomeAlreadyReceived
+		}
+		holding := f.receiveUnderKey(expected, func(server coin.ServerIndex, reply *wire.Reply) bool {
 			test.editVote(f, server, reply)
 			return !test.losesVotes || f.now > lossEnd
 		})
