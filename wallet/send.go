@@ -3,6 +3,7 @@ package wallet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"example.com/lodestone/fleet"
@@ -71,6 +72,11 @@ const (
 // During an unfinished restore it first asks the servers which coins are spent, and may return [ErrNoQuorum].
 func (w *Wallet) Send(ctx context.Context, request SendRequest) (SendResult, error) {
 	result, err := w.runSend(ctx, request, nil, nil)
+	if err == nil && result.IsRepeat && w.isClosedAccount() {
+		// ErrAccountClosed would say that nothing has moved.
+		err = fmt.Errorf("%w: this request made payment %d before the account was closed, and only the host's "+
+			"administrator can fetch or cancel that; do not pay again without asking the payee", ErrOutcomeUnknown, result.ID)
+	}
 	if err != nil {
 		return SendResult{}, fmt.Errorf("send: %w", err)
 	}
@@ -125,7 +131,11 @@ func (w *Wallet) checkSend(request *SendRequest) (int, error) {
 func (w *Wallet) runSend(ctx context.Context, request SendRequest, peer *operation.Peer, checkPeer func() error,
 ) (operation.Result, error) {
 	amount, err := w.checkSend(&request)
-	if err := cmp.Or(err, w.Err()); err != nil {
+	walletErr := w.Err()
+	if peer == nil && errors.Is(walletErr, ErrAccountClosed) {
+		walletErr = w.host.Err() // The request may be a repeat. checkAccount refuses a new one.
+	}
+	if err := cmp.Or(err, walletErr); err != nil {
 		return operation.Result{}, err
 	}
 	count := min(max(w.CountPaymentCoins(request), 1), MaxPaymentCoins)

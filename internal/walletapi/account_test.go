@@ -88,6 +88,20 @@ func TestClosedAccountGivesARepeatAFinalAnswerWithItsResult(t *testing.T) {
 	h.requireResponse(h.tokens["alice"], `POST /wallets/alice/v1/send {"count":1}`, http.StatusGone, "account_closed")
 }
 
+func TestClosedAccountDoesNotDenyAStoredSend(t *testing.T) {
+	const sendRequest = `POST /wallets/alice/v1/send {"count":1}`
+	h := startTestHost(t)
+	h.idempotencyKey = "stored"
+	h.requireResponse(h.tokens["alice"], sendRequest, http.StatusOK, `"payment"`)
+	h.requireResponse(administratorToken, `POST /v1/wallets/alice/close {"allow_coins":true}`, http.StatusOK, "alice")
+	h.requireResponse(h.tokens["alice"], sendRequest, http.StatusConflict, `"outcome_unknown"`)
+	h.requireResponse(h.tokens["alice"], `POST /wallets/alice/v1/send {"count":2}`, http.StatusConflict, "idempotency_key_reused")
+	h.requireResponse(administratorToken, `POST /closed-accounts/alice/v1/send {"count":1}`, http.StatusOK, `"is_repeat":true`)
+	h.idempotencyKey = "new"
+	h.requireResponse(h.tokens["alice"], sendRequest, http.StatusGone, "account_closed")
+	h.requireResponse(administratorToken, "GET /closed-accounts/alice/v1/balance", http.StatusOK, `"owned":7`)
+}
+
 func TestOnlyTheAdministratorReachesAClosedAccountAndNobodyAnAccountsSeed(t *testing.T) {
 	h := createTestHost(t)
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
