@@ -67,7 +67,8 @@ var (
 	// request with that key may have paid. Do not pay under another key without asking the payee. The wallet accepts
 	// the key if the request names the current restore ID, or after [Wallet.AcknowledgeGap].
 	// The same holds for a receive that may pay change or a refund.
-	// From the Err of a receive's result, it means [OutcomeUncertain] or [TransferResult.IsWithheld].
+	// From the Err of a receive's result, it means [OutcomeUncertain], [TransferResult.IsWithheld] or
+	// [TransferResult.IsRepaymentUncertain]. From a closed account, it means that the send with that key is stored.
 	ErrOutcomeUnknown = operation.ErrOutcomeUnknown
 )
 

@@ -171,6 +171,38 @@ func TestEveryCopyReportsACancelUnderItsKeyAndNoOther(t *testing.T) {
 	}
 }
 
+func TestRestoredWalletKnowsTheKeyThatAPendingCancelHasGot(t *testing.T) {
+	original := createTestWallet(t, 1)
+	request := wallet.CancelRequest{PaymentID: sendCoins(t, original.Wallet, 1).ID}
+	backup := createBackup(original, wallet.BackupOptions{})
+	original.storePendingCancel(t, request)
+	request.IdempotencyKey = "cancel"
+	original.storePendingCancel(t, request)
+	requireOutcomes(t, must(original.Cancel(t.Context(), request)), "[saved]")
+	requireOutcomes(t, must(restoreBackup(t, backup).Cancel(t.Context(), request)), "[saved]")
+}
+
+func TestKeyThatIsAddedToACancelReportsTheWinOfEarlierBallots(t *testing.T) {
+	w := createTestWallet(t, 1)
+	request := wallet.CancelRequest{PaymentID: sendCoins(t, w.Wallet, 1).ID}
+	w.storePendingCancel(t, request)
+	requireOutcomes(t, must(w.copyDirectory(t).Cancel(t.Context(), request)), "[saved]")
+	request.IdempotencyKey = "cancel"
+	w.storePendingCancel(t, request)
+	requireOutcomes(t, must(w.Cancel(t.Context(), request)), "[saved]")
+	requireEqual(t, "gap", w.Gap(), wallet.Gap{})
+}
+
+func TestOneCopyReportsAPendingCancelWhoseKeyWasReleased(t *testing.T) {
+	original := createTestWallet(t, 1)
+	request := wallet.CancelRequest{PaymentID: sendCoins(t, original.Wallet, 1).ID, IdempotencyKey: "cancel"}
+	backup := createBackup(original, wallet.BackupOptions{})
+	original.storePendingCancel(t, request)
+	requireError(t, original.ReleaseIdempotencyKey(t.Context(), "cancel"), nil)
+	requireOutcomes(t, must(original.Cancel(t.Context(), wallet.CancelRequest{PaymentID: request.PaymentID})), "[saved]")
+	requireOutcomes(t, must(restoreBackup(t, backup).Cancel(t.Context(), request)), "[already_received]")
+}
+
 func TestRestoredCancelOfACoinThatMovedOnIsUncertain(t *testing.T) {
 	original := createTestWallet(t, 1)
 	request := wallet.CancelRequest{PaymentID: sendCoins(t, original.Wallet, 1).ID, IdempotencyKey: "cancel"}

@@ -63,9 +63,12 @@ type TransferResult struct {
 	// Change and Refund are nil unless the receive has paid them. Every repeat returns the same one.
 	Change *Repayment `json:"change,omitempty"`
 	Refund *Repayment `json:"refund,omitempty"`
-	// CancelledRepayment replaces Change or Refund once [Wallet.Cancel] has been called for any of its coins.
-	// It has no Payment, and Kept does not include it. If the payer is still owed its Amount, send that.
+	// CancelledRepayment replaces Change or Refund once [Wallet.Cancel] has taken back any of its coins. It has no Payment,
+	// and its Amount is the value of those coins, which Kept does not include. If the payer is still owed that, send it.
 	CancelledRepayment *Repayment `json:"cancelled_repayment,omitempty"`
+	// IsRepaymentUncertain means that a coin of the change or refund is spent, and that after a [Gap] the wallet cannot
+	// tell whether the payer has claimed it or a forgotten cancel has taken it back. Kept is valid. Ask the payer.
+	IsRepaymentUncertain bool `json:"is_repayment_uncertain,omitempty"`
 	// SettledReceives holds the all-or-nothing receives that a resume has finished. The counts omit them,
 	// because only a repeat of each returns its result and its change or refund.
 	SettledReceives []OperationID `json:"settled_receives,omitempty"`
@@ -151,6 +154,10 @@ func (r TransferResult) Err() error {
 		return fmt.Errorf("%w: the receive has saved %s, and has paid no change or refund, because a copy or an "+
 			"earlier state of this wallet may have; settle that with the payer", ErrOutcomeUnknown,
 			r.Unit.FormatAmount(r.Saved))
+	case r.IsRepaymentUncertain:
+		return fmt.Errorf("%w: the receive has kept %s, and its change or refund is spent: the payer has claimed it, "+
+			"unless a copy or an earlier state of this wallet has cancelled it; ask the payer", ErrOutcomeUnknown,
+			r.Unit.FormatAmount(r.Kept))
 	case r.Refund != nil && err != nil:
 		return fmt.Errorf("%w; the other %s were not kept: hand the refund, payment %d, to the payer", err,
 			r.Unit.FormatAmount(r.Refund.Amount), r.Refund.ID)

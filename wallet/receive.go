@@ -44,6 +44,7 @@ type ReceiveRequest struct {
 // With Amount or AllOrNothing, credit [TransferResult.Kept]. Change or a refund is stored once, when every coin is
 // decided, and only a repeat of the request returns it with its text. Such a receive takes nothing if it cannot get
 // all: it fails with [ErrAlreadyReceived] or [ErrPending] if another request has, or is transferring, a coin.
+// A repeat waits for a pending cancel of its change or refund, and may fail with [context.DeadlineExceeded].
 //
 // A repeat sends the ballots of the credited coins that the wallet still holds once more. That brings back
 // coins that a check calls [HealthUnknown] after more than 6 rollbacks, unless someone else has taken them since.

@@ -71,12 +71,14 @@ func (w *Wallet) addRepayment(result *TransferResult, stored operation.Result) {
 		return
 	}
 	repayment := &Repayment{ID: OperationID(send.ID)}
-	for _, amount := range send.SumAmounts() {
+	amounts := send.SumAmounts()
+	for _, amount := range amounts {
 		repayment.Amount = addAmounts(repayment.Amount, limitAmount(amount))
 	}
 	result.Kept -= repayment.Amount
-	if !send.IsAddressed() && (stored.IsCancelling || send.StatusCounts[operation.StatusSaved] > 0) {
-		result.CancelledRepayment = repayment
+	result.IsRepaymentUncertain = !send.IsAddressed() && send.UncertainCount > 0 && w.client.GetGap().RestoreID != 0
+	if !send.IsAddressed() && amounts[operation.StatusSaved] > 0 {
+		result.CancelledRepayment = &Repayment{ID: repayment.ID, Amount: limitAmount(amounts[operation.StatusSaved])}
 		return
 	}
 	repayment.Payment = w.derivePayment(send.Coins)

@@ -1,6 +1,7 @@
 package wallet_test
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"os"
@@ -117,15 +118,91 @@ func TestRepeatReturnsNoCancelledChange(t *testing.T) {
 	requireEqual(t, "number of settled receives", len(must(payee.Resume(t.Context())).SettledReceives), 1)
 	requireCancelledChange := func() {
 		t.Helper()
-		result := must(payee.Receive(startShortTimeout(t), request))
+		result := must(payee.Receive(t.Context(), request))
 		requireEqual(t, "change and kept amount", fmt.Sprint(result.Change, result.Kept), "<nil> 4")
 		requireEqual(t, "cancelled change", *result.CancelledRepayment,
 			wallet.Repayment{ID: must(payee.Operation(result.ID)).RepaymentID, Amount: 1})
 	}
-	payee.runOffline(t, func() {
-		requireOutcomes(t, must(payee.Cancel(startShortTimeout(t), wallet.CancelRequest{All: true})), "[pending]")
-		requireCancelledChange()
-	})
+	payee.storePendingCancel(t, wallet.CancelRequest{All: true})
+	requireCancelledChange() // The repeat finishes the cancel.
 	requireOutcomes(t, must(payee.Cancel(t.Context(), wallet.CancelRequest{All: true})), "[saved]")
 	requireCancelledChange()
+}
+
+// storePendingCancel stores request in w, and sends none of its ballots.
+func (w *testWallet) storePendingCancel(t *testing.T, request wallet.CancelRequest) {
+	t.Helper()
+	w.runOffline(t, func() { requireError(t, must(w.Cancel(startShortTimeout(t), request)).Err(), wallet.ErrNoQuorum) })
+}
+
+// receiveWithChange returns a payee whose request has paid change of two coins.
+func receiveWithChange(t *testing.T) (payer, payee *testWallet, request wallet.ReceiveRequest, change *wallet.Repayment) {
+	payer, payee = createTestWallet(t, 5), createTestWallet(t, 0)
+	request = wallet.ReceiveRequest{Payment: sendAmount(t, payer, 5), Amount: 3, IdempotencyKey: "order"}
+	return payer, payee, request, must(payee.Receive(t.Context(), request)).Change
+}
+
+// requireChange requires that result is a success with the payment of change.
+func requireChange(t *testing.T, result wallet.TransferResult, change *wallet.Repayment) {
+	t.Helper()
+	requireError(t, result.Err(), nil)
+	requireEqual(t, "cancelled change", result.CancelledRepayment, nil)
+	requireEqual(t, "text of the change", string(result.Change.Payment.Encode()), string(change.Payment.Encode()))
+}
+
+func TestRepeatReturnsChangeThatPaysAPendingReceive(t *testing.T) {
+	_, payee, request, change := receiveWithChange(t)
+	second := wallet.ReceiveRequest{Payment: change.Payment, IdempotencyKey: "second order"}
+	payee.storePendingReceive(t, second)
+	payee.runOffline(t, func() { requireChange(t, must(payee.Receive(startShortTimeout(t), request)), change) })
+	requireOutcomes(t, must(payee.Receive(t.Context(), second)), "[saved saved]")
+	requireChange(t, must(payee.Receive(t.Context(), request)), change)
+}
+
+func TestRepeatWaitsForAPendingCancelOfClaimedChange(t *testing.T) {
+	payer, payee, request, change := receiveWithChange(t)
+	payer.claimAndRotate(t, change.Payment)
+	payee.storePendingCancel(t, wallet.CancelRequest{All: true})
+	payee.runOffline(t, func() {
+		_, err := payee.Receive(startShortTimeout(t), request)
+		requireError(t, err, context.DeadlineExceeded)
+	})
+	requireChange(t, must(payee.Receive(t.Context(), request)), change)
+}
+
+func TestCancelledChangeOmitsItsClaimedCoins(t *testing.T) {
+	payer, payee, request, change := receiveWithChange(t)
+	sent := must(payee.Coins(wallet.CoinQuery{State: wallet.StateSent})).Coins
+	requireOutcomes(t, must(payee.Cancel(t.Context(), wallet.CancelRequest{Coins: []wallet.CoinID{sent[0].ID}})), "[saved]")
+	requireEqual(t, "claimed amount", must(payer.Receive(t.Context(), wallet.ReceiveRequest{Payment: change.Payment})).Saved, 1)
+	result := must(payee.Receive(t.Context(), request))
+	requireEqual(t, "cancelled change", *result.CancelledRepayment, wallet.Repayment{ID: change.ID, Amount: 1})
+	requireEqual(t, "kept amount", result.Kept, 3)
+}
+
+func TestRestoredRepeatReportsChangeThatMayBeCancelledAsUncertain(t *testing.T) {
+	_, original, request, change := receiveWithChange(t)
+	backup := createBackup(original, wallet.BackupOptions{})
+	requireOutcomes(t, must(original.Cancel(t.Context(), wallet.CancelRequest{All: true})), "[saved saved]")
+	createTestWallet(t, 0).claimAndRotate(t, sendAmount(t, original, 5))
+	result := must(restoreBackup(t, backup).Receive(t.Context(), request))
+	requireError(t, result.Err(), wallet.ErrOutcomeUnknown)
+	requireEqual(t, "change and kept amount", fmt.Sprint(result.Change.ID, result.Kept), fmt.Sprint(change.ID, 3))
+}
+
+func TestAddedKeyReportsTheReceiveThatAResumeHasSettled(t *testing.T) {
+	for _, hasUnkeyedRepeat := range []bool{false, true} {
+		payer, payee := createTestWallet(t, 5), createTestWallet(t, 0)
+		request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 5), Amount: 3, Deferral: &wallet.Deferral{}}
+		payee.storePendingReceive(t, request)
+		requireEqual(t, "number of settled receives", len(must(payee.ResumeDeferred(t.Context())).SettledReceives), 1)
+		expected := "5 3 true"
+		if hasUnkeyedRepeat { // Its caller may have the result, although it marks nothing as reported.
+			requireEqual(t, "change", must(payee.Receive(t.Context(), request)).Change.Amount, 2)
+			expected = "0 0 false"
+		}
+		request.IdempotencyKey = "order"
+		result := must(payee.Receive(t.Context(), request))
+		requireEqual(t, "saved, kept and change", fmt.Sprint(result.Saved, result.Kept, result.Change != nil), expected)
+	}
 }

@@ -65,12 +65,12 @@ func (l Locked) SelectAmount(order Order) ([]coin.Version, error) {
 // IsReserved reports whether the wallet holds exactly version as reserved, and has no transfer that can spend it.
 func (l Locked) IsReserved(version coin.Version) bool {
 	holding, _ := l.client.engine.Ledger.GetHolding(version.Coin)
-	return holding.Version == version && holding.IsReserved && !l.IsBeingSpent(version)
+	return holding.Version == version && holding.IsReserved && !l.isBeingSpent(version)
 }
 
-// IsBeingSpent reports whether a pending transfer has the spend tokens of the wallet's own version.
+// isBeingSpent reports whether a pending transfer has the spend tokens of the wallet's own version.
 // Anyone can offer it with other spend tokens, which the servers refuse.
-func (l Locked) IsBeingSpent(version coin.Version) bool {
+func (l Locked) isBeingSpent(version coin.Version) bool {
 	return l.HasIntent(version) && l.CheckOffer(Offer{Version: version}) == nil
 }
 

@@ -36,6 +36,12 @@ func (l Locked) HasIntent(version coin.Version) bool {
 	return l.client.engine.Ledger.FindIntent(version) != nil
 }
 
+// HasOwnIntent reports whether a cancel or rotate, and not a receive, has started a pending transfer of version.
+func (l Locked) HasOwnIntent(version coin.Version) bool {
+	intent := l.client.engine.Ledger.FindIntent(version)
+	return intent != nil && len(intent.Tokens) == 0
+}
+
 // HasIntents reports whether any transfer is pending.
 func (l Locked) HasIntents() bool { return len(l.client.engine.Ledger.ListIntentVersions()) > 0 }
 

@@ -614,7 +614,7 @@ components:
         decimals: {type: integer, minimum: 0, maximum: 8}
     Repayment:
       type: object
-      description: Change or a refund, to hand to the payer. It is a send like any other, and whoever has its text can take the coins. Once it is cancelled, it is the result's `cancelled_repayment`, and has no text.
+      description: Change or a refund, to hand to the payer. It is a send like any other, and whoever has its text can take the coins. Once a cancel has taken back any of its coins, it is the result's `cancelled_repayment`, which has the value of those coins and no text.
       required: [id, amount]
       properties:
         id: {$ref: "#/components/schemas/OperationID"}
@@ -858,6 +858,7 @@ components:
         change: {$ref: "#/components/schemas/Repayment"}
         refund: {$ref: "#/components/schemas/Repayment"}
         cancelled_repayment: {$ref: "#/components/schemas/Repayment"}
+        is_repayment_uncertain: {type: boolean, description: "A coin of the change or refund is spent, and after a gap the wallet cannot tell whether the payer has claimed it or a forgotten cancel has taken it back."}
         settled_receives: {type: array, items: {$ref: "#/components/schemas/OperationID"}, description: "The receives with `amount` or `all_or_nothing` that a resume has finished. The counts omit them, and a repeat of each returns its result."}
         is_capped: {type: boolean, description: A value may be above what this 32-bit daemon can represent.}
         is_withheld: {type: boolean, description: "The receive has paid no change or refund, because a copy or an earlier state of the wallet may have paid it."}

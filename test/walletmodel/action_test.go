@@ -219,7 +219,10 @@ func (a *action) addRepayment(e *effect, result wallet.TransferResult, price int
 		if repayment.Payment != nil {
 			e.payment = &issuedPayment{repayment.Payment, a.party, repayment.ID}
 		} else {
-			e.cancelledID = repayment.ID
+			e.cancelledID, repaid = repayment.ID, result.Saved-expectedKept
+			if repayment.Amount < 1 || repayment.Amount > repaid {
+				return fmt.Errorf("%w: the cancelled amount is %d, expected 1 to %d", errInvariant, repayment.Amount, repaid)
+			}
 		}
 	}
 	e.amounts[a.party.index] -= repaid

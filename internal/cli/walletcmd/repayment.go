@@ -62,7 +62,7 @@ func deliverRepayment(command *cobra.Command, result wallet.TransferResult, path
 	return cli.PrintResult(command, output, func(text *bytes.Buffer) {
 		writeTransfer(text, "Received", result)
 		if cancelled := result.CancelledRepayment; cancelled != nil {
-			fmt.Fprintf(text, "Its change or refund of %s, payment %d, was cancelled. If the payer is still owed that, send it.\n",
+			fmt.Fprintf(text, "Change or a refund of %s, payment %d, was cancelled. If the payer is still owed that, send it.\n",
 				result.Unit.FormatAmount(cancelled.Amount), cancelled.ID)
 		}
 		if repayment == nil {

@@ -14,7 +14,7 @@ type Change struct {
 	ID uint64
 	// NewKey replaces the key. The empty key releases the caller's key, or the automatic one.
 	NewKey *string
-	// IsDeferred gives an operation with ResultDue the state DeliveryDue.
+	// IsDeferred gives an operation whose final outcome no call has returned the state DeliveryDue.
 	IsDeferred bool
 	// IsResumed gives an unreported operation the state ResumeDue.
 	IsResumed bool
@@ -84,10 +84,12 @@ func (t *Tracker) updateRecord(record *Record, change *Change) {
 		record.setKey(*change.NewKey)
 		t.reportCoinsOfKey(record)
 	}
-	if change.IsDeferred && record.ResultState == ResultDue {
+	if change.IsDeferred && record.isResultUnread() {
 		record.ResultState = DeliveryDue
 	}
-	if change.IsResumed && record.IsUnreported() {
+	// Since the resume has listed a settled receive, its repeat may have returned the result.
+	mayBeRead := record.Repayment != nil && !record.IsOpen() && record.ResultState == DeliveryDue
+	if change.IsResumed && record.IsUnreported() && !mayBeRead {
 		record.ResultState = ResumeDue
 	}
 	if change.Settlement != RepaymentDue {

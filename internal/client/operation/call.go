@@ -46,7 +46,7 @@ type Result struct {
 	// Coins holds each coin with its status. A new send has Offers instead.
 	Coins  []Coin
 	Offers []client.Offer
-	// IsCancelling means that a coin of a repeated send, or of RepaymentSend, has a cancel that its status does not show.
+	// IsCancelling means that a coin of a repeated send has a cancel that its status does not show.
 	IsCancelling bool
 	// Unreported holds the operations whose final outcome a deferred call has returned.
 	Unreported []uint64
@@ -89,8 +89,10 @@ type Call struct {
 	reported []*Record
 	// orphans holds the intents without an operation that a resume drives.
 	orphans []coin.Version
-	// departed holds the open coins of a cancelled send that the ledger lacked at the latest plan.
+	// departed holds the open coins of a cancelled send, or of a repayment, that the ledger lacked at the latest read.
 	departed []coin.Version
+	// awaitedCancels holds the coins of the change or refund whose pending cancel the call has driven.
+	awaitedCancels []coin.Version
 	// isSyncedForPlan means that the history has caught up with the ledger once.
 	isSyncedForPlan bool
 

@@ -119,7 +119,7 @@ func (c *Call) takeOverAutomaticKey() State {
 	}
 	for _, earlier := range slices.Backward(holders) {
 		// The caller of a finished, deferred receive may have its outcome.
-		if earlier.IsPendingTransfer() || earlier.Kind == KindReceive && earlier.ResultState == ResultDue {
+		if earlier.IsPendingTransfer() || earlier.Kind == KindReceive && earlier.isResultUnread() {
 			return c.giveKey(earlier)
 		}
 	}
@@ -136,10 +136,11 @@ func (c *Call) giveKey(earlier *Record) State {
 }
 
 // replaceKey gives record the Key of requester, which may be empty, and returns the changes that the caller must
-// commit for that. A copy of the wallet knows a receive's key only by its memos, so the intents change with it.
+// commit for that. A copy of the wallet knows the key of a receive or cancel only by its memos, so the
+// intents change with it.
 func (m *Machine) replaceKey(record *Record, requester client.Requester) (unstored []Change, err error) {
 	change := Change{ID: record.ID, NewKey: &requester.Key}
-	if record.Kind != KindReceive || !record.IsPendingTransfer() {
+	if record.Kind != KindReceive && record.Kind != KindCancel || !record.IsPendingTransfer() {
 		return []Change{change}, nil
 	}
 	versions, err := m.listUnsharedVersions(record)

@@ -228,6 +228,12 @@ func (r *Record) IsPendingTransfer() bool {
 // IsUnreported reports whether the final outcome of r is still due to a caller without a key.
 func (r *Record) IsUnreported() bool { return r.ResultState != ResultNotDue }
 
+// isResultUnread reports whether r is unreported, and no call has returned its final outcome.
+// A resume returns none of an all-or-nothing receive.
+func (r *Record) isResultUnread() bool {
+	return r.ResultState == ResultDue || r.ResultState == ResumeDue && r.Repayment != nil
+}
+
 // HasCallerKey reports whether the caller chose a key, by which it can always read the outcome of r.
 func (r *Record) HasCallerKey() bool { return r.Key != "" && r.ResultState == ResultNotDue }
 

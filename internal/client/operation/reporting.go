@@ -26,6 +26,14 @@ func (c *Call) readOutcomes() State {
 		return c.finish(err)
 	case c.result.IsAllOrNothing && c.result.RepaymentState == RepaymentDue && !c.result.HasPendingCoins():
 		return c.settleRecords(c.reported, (*Call).readOutcomes)
+	default:
+		return c.confirmRepayment((*Call).routeResult)
+	}
+}
+
+// routeResult selects the step that follows the construction of the result.
+func (c *Call) routeResult() State {
+	switch {
 	case c.mayReplaceIDs():
 		return c.continueWith((*Call).requestIDs)
 	case len(c.credited) > 0 && !c.result.HasPendingCoins():
@@ -113,7 +121,7 @@ func (c *Call) reportFinalOutcomes() State {
 		case !c.request.IsDeferred:
 			//safeguard:drop report-releases-automatic-key
 			changes = append(changes, Change{ID: record.ID, NewKey: new("")})
-		case record.ResultState == ResultDue:
+		case record.isResultUnread():
 			// Its caller may write the outcome and be killed, so no key may take the operation over any more.
 			//safeguard:drop deferred-report-bars-takeover
 			changes = append(changes, Change{ID: record.ID, IsDeferred: true})

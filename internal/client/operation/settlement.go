@@ -1,6 +1,8 @@
 package operation
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -148,17 +150,40 @@ func (c *Call) readRepayment() (err error) {
 	if receive.Repayment.LinkedID == 0 {
 		return nil
 	}
-	if c.result.RepaymentSend, err = c.machine.readRecord(receive.Repayment.LinkedID); err != nil {
-		return err
+	c.result.RepaymentSend, err = c.machine.readRecord(receive.Repayment.LinkedID)
+	return err
+}
+
+// confirmRepayment continues with next once the statuses of the result's RepaymentSend show every cancel of its coins.
+// Until a cancel is decided, the payer may have claimed the coin or may be owed it.
+func (c *Call) confirmRepayment(next step) State {
+	send := c.result.RepaymentSend
+	if send == nil || send.IsAddressed() {
+		return c.continueWith(next)
 	}
+	var cancelling, departed []coin.Version
 	c.machine.client.RunLocked(func(locked client.Locked) {
-		c.result.IsCancelling = slices.ContainsFunc(c.result.RepaymentSend.ListOpenVersions(), func(sent coin.Version) bool {
-			// The ledger is ahead of the history by the running commit.
-			holding, _ := locked.GetHolding(sent.Coin)
-			return holding.Generation > sent.Generation || locked.IsBeingSpent(sent)
-		})
+		for _, sent := range send.ListOpenVersions() {
+			if holding, _ := locked.GetHolding(sent.Coin); holding.Generation > sent.Generation {
+				departed = append(departed, sent)
+			} else if locked.HasOwnIntent(sent) {
+				cancelling = append(cancelling, sent)
+			}
+		}
 	})
-	return nil
+	switch {
+	case len(departed) > 0 && !slices.Equal(departed, c.departed):
+		c.departed = departed
+		return c.commit(nil, (*Call).readOutcomes) // The ledger is ahead of the history by the running commit.
+	case len(cancelling) == 0:
+		return c.continueWith(next)
+	case slices.Equal(cancelling, c.awaitedCancels):
+		return c.finish(fmt.Errorf("this request is stored, but a cancel of its change or refund, payment %d, is "+
+			"still pending (%w); repeat the request for the result", send.ID, context.DeadlineExceeded))
+	default:
+		c.awaitedCancels = cancelling
+		return c.awaitIntents(cancelling, (*Call).readOutcomes)
+	}
 }
 
 // settleRecord gives receive, which is in the next batch, the Settlement of change.
