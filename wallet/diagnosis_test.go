@@ -27,7 +27,9 @@ func requireCause(t *testing.T, err error, expected string) {
 func TestErrorsNameUnreachableServers(t *testing.T) {
 	w := createTestWallet(t, 1)
 	payment, export := sendCoins(t, createTestWallet(t, 1).Wallet, 1).Payment, must(w.ExportWatchOnly())
-	receive := func(ctx context.Context) error { return must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err() }
+	receive := func(ctx context.Context) error {
+		return must(w.Receive(ctx, wallet.ReceiveRequest{Payment: payment})).Err()
+	}
 	runWithoutQuorum(t, func(context.Context) {
 		for _, call := range []func(context.Context) error{
 			func(ctx context.Context) error { return must(w.Check(ctx, wallet.CheckRequest{})).Err() },
