@@ -54,6 +54,9 @@ func (f *File) OpenCommitLog(fileSystem vfs.FS, onRollback func(rows *Transactio
 	_, head := f.getState()
 	loggedCount, lostTags, err := f.readCommitLog(fileSystem, head.commitCount)
 	lastCount := max(loggedCount, f.getWitnessedCount())
+	if lastCount > loggedCount {
+		f.witness.isAheadOfLog = true
+	}
 	if lastCount <= head.commitCount {
 		return nil
 	}

@@ -18,6 +18,7 @@ type witness struct {
 	hasFailed bool
 	// openingCount is the count that the file had when it was opened, or 0.
 	openingCount uint64
+	isAheadOfLog bool
 }
 
 // UseWitness makes f store the count of each commit in file, which f then owns. It must precede [File.OpenCommitLog],
@@ -53,6 +54,10 @@ func (w *witness) recordCommit(fileID, commitCount uint64) {
 		slog.Warn("the witness cannot be written, so a snapshot of the database may go unnoticed", "error", err)
 	}
 }
+
+// IsWitnessAheadOfLog reports whether [File.OpenCommitLog] found commits in the witness that the commit log lacks.
+// The lost tags of a rollback are then incomplete.
+func (f *File) IsWitnessAheadOfLog() bool { return f.witness != nil && f.witness.isAheadOfLog }
 
 // getWitnessedCount returns the commit count that the witness had when it was opened, or 0.
 func (f *File) getWitnessedCount() uint64 {

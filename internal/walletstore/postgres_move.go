@@ -80,7 +80,7 @@ func (d *Database) stageAndDisable(ctx context.Context) (id pgstore.MoveID, err 
 	if err != nil {
 		return id, err
 	}
-	tokens, err := OpenTokenFile(d.config.FS, d.config.Directory)
+	tokens, err := d.config.openTokenFile()
 	if err != nil {
 		return id, err
 	}
@@ -107,7 +107,7 @@ func (c *Config) retireMovedFiles() (err error) {
 	if _, err := c.FS.CountHardLinks(c.getPath(TokenFileName)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	tokens, err := OpenTokenFile(c.FS, c.Directory)
+	tokens, err := c.openTokenFile()
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func (d *Database) handleRollback() error {
 	}
 	_, err = d.config.FS.CountHardLinks(d.config.getPath(RestoredFileName))
 	d.mayLackWallets.Store(d.IsHost && !errors.Is(err, fs.ErrNotExist))
-	d.openWitness()
+	d.config.openWitness(d.file.tree, databaseFileName, &d.Seed)
 	err = d.file.tree.OpenCommitLog(d.config.FS, func(rows *treefile.Transaction, lostTags treefile.TagCounts) error {
 		// A backfill gives a key the count of a later commit than its own.
 		storedTags, err := d.listStoredKeyTags(rowstore.TreeRows{Transaction: rows}, 0)

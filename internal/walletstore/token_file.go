@@ -4,9 +4,9 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"path/filepath"
 
 	"example.com/lodestone/internal/migrate/walletformat"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 )
@@ -15,17 +15,32 @@ import (
 const TokenFileName = "tokens.db"
 
 // OpenTokenFile opens, migrates or creates [TokenFileName] in directory, whose lock the caller must hold.
-// If the file is an older copy, it deletes each row whose key has a tag in a lost commit.
+// If the file is an older copy, it deletes each row whose key has a tag in a lost commit. If only the witness shows
+// such a commit, whose tags are then unknown, it deletes all tokens.
 func OpenTokenFile(fileSystem vfs.FS, directory string) (*treefile.File, error) {
-	path := filepath.Join(directory, TokenFileName)
-	tokens, err := walletformat.OpenTokenStore(fileSystem, path)
+	config := Config{FS: fileSystem, Directory: directory, WitnessDirectory: GetWitnessDirectory()}
+	return config.openTokenFile()
+}
+
+func (c *Config) openTokenFile() (*treefile.File, error) {
+	path := c.getPath(TokenFileName)
+	tokens, err := walletformat.OpenTokenStore(c.FS, path)
 	if errors.Is(err, fs.ErrNotExist) {
-		tokens, err = createTokenFile(fileSystem, path)
+		tokens, err = createTokenFile(c.FS, path)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := tokens.OpenCommitLog(fileSystem, revokeReplacedTokens); err != nil {
+	c.openWitness(tokens, TokenFileName, &coin.Seed{}) // The file does not depend on a seed.
+	err = tokens.OpenCommitLog(c.FS, func(rows *treefile.Transaction, lostTags treefile.TagCounts) error {
+		if !tokens.IsWitnessAheadOfLog() {
+			return revokeReplacedTokens(rows, lostTags)
+		}
+		slog.Warn("the token store has returned to a snapshot, so all its tokens are revoked; "+
+			"repeat the closures since the snapshot, and then issue new tokens", "file", TokenFileName)
+		return deleteTokens(rows)
+	})
+	if err != nil {
 		return nil, errors.Join(err, tokens.Close())
 	}
 	return tokens, nil

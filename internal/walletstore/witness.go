@@ -12,6 +12,7 @@ import (
 	"runtime"
 
 	"example.com/lodestone/internal/fileowner"
+	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 )
@@ -40,42 +41,42 @@ func GetWitnessDirectory() string {
 	}
 }
 
-// openWitness gives the database file of d its witness. Without one, d works but may miss a rollback.
-func (d *Database) openWitness() {
-	if d.config.WitnessDirectory == "" {
+// openWitness gives tree, the file fileName in the directory, its witness. Without one, it works but may miss a rollback.
+func (c *Config) openWitness(tree *treefile.File, fileName string, seed *coin.Seed) {
+	if c.WitnessDirectory == "" {
 		return
 	}
-	file, err := d.openWitnessFile()
+	file, err := c.openWitnessFile(fileName, seed)
 	if err == nil {
-		err = d.file.tree.UseWitness(file)
+		err = tree.UseWitness(file)
 	}
 	if err != nil {
 		level := slog.LevelInfo
 		if os.Getenv(WitnessDirectoryVariable) != "" {
 			level = slog.LevelWarn
 		}
-		slog.Log(context.Background(), level, "the wallet has no witness, so a snapshot of its volume may go unnoticed", "error", err)
+		slog.Log(context.Background(), level, "the wallet has no witness, so a snapshot of its volume may go unnoticed",
+			"file", fileName, "error", err)
 	}
 }
 
 // openWitnessFile opens or creates the witness. Its name derives from the seed, and from the path and identity of the
 // database, so that no other wallet shares it, and no copy or clone of this one in another place.
-func (d *Database) openWitnessFile() (vfs.File, error) {
-	config := &d.config
-	databasePath, err := filepath.Abs(config.getPath(databaseFileName))
+func (c *Config) openWitnessFile(fileName string, seed *coin.Seed) (vfs.File, error) {
+	databasePath, err := filepath.Abs(c.getPath(fileName))
 	if err == nil {
 		databasePath, err = filepath.EvalSymlinks(databasePath)
 	}
 	if err != nil {
 		return nil, err
 	}
-	id, err := config.FS.GetFileID(config.getPath(databaseFileName))
+	id, err := c.FS.GetFileID(c.getPath(fileName))
 	if err != nil {
 		return nil, err
 	}
-	owner := fileowner.Find(config.Directory)
-	directory := filepath.Join(config.WitnessDirectory, fmt.Sprintf("lodestone-wallets-%d", owner.UserID))
-	if !config.IsReadOnly {
+	owner := fileowner.Find(c.Directory)
+	directory := filepath.Join(c.WitnessDirectory, fmt.Sprintf("lodestone-wallets-%d", owner.UserID))
+	if !c.IsReadOnly {
 		err = owner.CreatePrivateDirectory(directory)
 	} else if err = owner.CheckPrivateDirectory(directory); errors.Is(err, fs.ErrNotExist) {
 		err = nil
@@ -84,8 +85,8 @@ func (d *Database) openWitnessFile() (vfs.File, error) {
 		return nil, err
 	}
 	info := fmt.Sprintf("lodestone witness %d %d %s", id.Inode, id.BirthTime+int64(id.Generation), databasePath)
-	name := deriveKey(&d.Seed, info)[:witnessNameSize]
-	file, err := config.FS.OpenVolatile(filepath.Join(directory, hex.EncodeToString(name)))
+	name := deriveKey(seed, info)[:witnessNameSize]
+	file, err := c.FS.OpenVolatile(filepath.Join(directory, hex.EncodeToString(name)))
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +94,7 @@ func (d *Database) openWitnessFile() (vfs.File, error) {
 		return file, nil //nolint:nilerr // The path only serves pruneWitnesses.
 	}
 	if name[0]%witnessesPerPruning == 0 {
-		pruneWitnesses(config.FS, directory, minPrunedWitnessCount)
+		pruneWitnesses(c.FS, directory, minPrunedWitnessCount)
 	}
 	_, _ = file.WriteAt([]byte(databasePath), treefile.WitnessSize) // A write of the commit count reports the failure.
 	return file, nil

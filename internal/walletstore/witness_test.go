@@ -5,10 +5,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/fileowner"
+	"example.com/lodestone/internal/treefile"
 	"example.com/lodestone/internal/vfs"
 	"example.com/lodestone/internal/vfs/memfs"
 )
@@ -174,5 +176,47 @@ func TestPruningKeepsTheWitnessesOfExistingDatabases(t *testing.T) {
 	revert()
 	if gap := sendAndClose(t, kept); !gap.IsOpen {
 		t.Errorf("the gap is %+v, expected an open one", gap)
+	}
+}
+
+func TestSnapshotRevivesNoToken(t *testing.T) {
+	config := buildWitnessedConfig(t)
+	// putRows returns the keys that the file had when it was opened.
+	putRows := func(keys ...string) (storedKeys []string) {
+		tokens, err := config.openTokenFile()
+		requireSuccess(t, err)
+		requireSuccess(t, tokens.Update(func(rows *treefile.Transaction) error {
+			for key := range rows.ListAllRows() {
+				storedKeys = append(storedKeys, string(key))
+			}
+			for _, key := range keys {
+				rows.AddTag(treefile.ComputeTag([]byte(key)))
+				requireSuccess(t, rows.Put([]byte(key), []byte{1}))
+			}
+			return nil
+		}), tokens.Close())
+		return storedKeys
+	}
+	requireKeys := func(expected ...string) {
+		t.Helper()
+		if keys := putRows(); !slices.Equal(keys, expected) {
+			t.Fatalf("the token file has the keys %q, expected %q", keys, expected)
+		}
+	}
+	requireSuccess(t, os.MkdirAll(config.Directory, 0o700))
+	putRows("alice", "bob", "closed/carol")
+	revert, olderFile := takeSnapshot(t, config.Directory), readFile(t, config.getPath(TokenFileName))
+	putRows()
+	revert()
+	requireKeys("alice", "bob", "closed/carol")
+
+	putRows("alice")
+	requireSuccess(t, os.WriteFile(config.getPath(TokenFileName), olderFile, 0o600))
+	requireKeys("bob", "closed/carol") // The commit log has the tag.
+	for range 2 {
+		revert()
+		requireKeys("closed/carol")
+		putRows("bob")
+		requireKeys("bob", "closed/carol")
 	}
 }

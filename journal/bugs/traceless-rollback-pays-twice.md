@@ -19,6 +19,6 @@ Each witness takes a page of `/dev/shm`. Once a user has 1,024, new ones remove 
 
 **Cost.** One unsynced write of 16 bytes for each commit. `BenchmarkKeyedReceive` on a tmpfs, with the new tags of keys too, showed no difference beyond the noise of a loaded machine: medians of 674 µs before and 610 µs after, of five alternating runs.
 
-**What remains.** A snapshot of the whole machine, or a reboot without `LODESTONE_WITNESS_DIR`, loses the witness too. No fix keeps offline sends: a forgotten key and a new one then meet the same bytes. `rollback-with-lost-witness-pays-twice` is the expected failure. The witness has no tags, so it revokes no token that `tokens.db` has forgotten to replace.
+**What remains.** A snapshot of the whole machine, or a reboot without `LODESTONE_WITNESS_DIR`, loses the witness too. No fix keeps offline sends: a forgotten key and a new one then meet the same bytes. `rollback-with-lost-witness-pays-twice` is the expected failure. `tokens.db` has [its own witness](noticed-rollback-reopens-closed-account.md).
 
 **Tests.** `internal/walletstore/witness_test.go`, and the case. Its `check` now may exit with 13, since a noticed rollback starts a restore. The tests of rollbacks that only the servers show now remove the witness.
