@@ -57,7 +57,7 @@
 //
 // The index terms of an operation are "k" and its idempotency key; "t" if that key starts with "unfinished-"; "o"
 // while it has an open coin or is unsettled; "a" while it is an open send with a peer;
-// "u" while its result state is not 0; "r", the kind byte and the request digest while it
+// "u" while it has a result state byte; "r", the kind byte and the request digest while it
 // has "u" or is an open transfer without a key; for a send, "c", the kind byte and the ID and generation varints
 // of its first coin; and for each coin of a receive, cancel or restore, "v" and the varints of ID / 64 and the spent generation.
 //
@@ -125,9 +125,9 @@
 //
 //   - Operation kind: 1 send, 2 receive, 3 mint, 4 cancel, 5 rotate, 6 repair, 7 restore, 8 spent by a copy
 //
-//   - Report state: 0 reported, or not due because of a key; 1 no call has returned the final outcome; 2 none has
-//     delivered it; 3 as 2, and a resume has taken it up; 4 the original of a copied wallet may have delivered it.
-//     Without that byte it is 0.
+//   - Result state: 1 no call has returned the final outcome; 2 none has delivered it; 3 as 2, and a resume has taken
+//     it up; 0 the original of a copied wallet may have delivered it, which v0.5.0 reads as reported.
+//     Without that byte the operation is reported, or no report is due because of a key.
 //
 //   - Coin status: 0 open, 1 saved by this wallet, 2 gone to another, 3 saved by another operation or a copy of this
 //     wallet, 4 invalid. If 128 is added to it, the 8-byte memo under which a copy saved the coin follows.
@@ -154,6 +154,7 @@
 // NAME the first 16 bytes, in hexadecimal, of the key "lodestone witness INODE BIRTH PATH" of wallet.db,
 // where BIRTH is the sum of its birth time and generation. The
 // file has the fields of package treefile, then PATH, which is absolute and has no links.
+// The witness of tokens.db has the same form, with a seed of zeros.
 //
 // wallet.rollback is a JSON object of version 2. gap is the latest one of the whole directory, and restore_due is true
 // until every wallet has it. had_restored_file says whether host.restored is older than that gap. database_id is the

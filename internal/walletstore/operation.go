@@ -85,7 +85,7 @@ func appendOperation(buffer []byte, operation *Operation) []byte {
 	if operation.ResultState == ResultNotDue {
 		buffer = append(buffer, kindByte)
 	} else {
-		buffer = append(buffer, kindByte|hasResultStateFlag, byte(operation.ResultState))
+		buffer = append(buffer, kindByte|hasResultStateFlag, encodeResultState(operation.ResultState))
 	}
 	buffer = binary.AppendUvarint(buffer, operation.ID)
 	buffer = appendTime(buffer, operation.Time)
@@ -150,8 +150,7 @@ func (d *decoder) readOperationHead(kind OperationKind) *Operation {
 func (d *decoder) readOperation() *Operation {
 	kindByte, state := d.readByte(), ResultNotDue
 	if kindByte&hasResultStateFlag != 0 {
-		state = ResultState(d.readByte())
-		d.require(state < resultStateLimit)
+		state = d.readResultState()
 	}
 	const flags = hasResultStateFlag | hasUncertainCountFlag | hasRestoreIDFlag | hasExtensionFlag
 	operation := d.readOperationHead(OperationKind(kindByte &^ flags))

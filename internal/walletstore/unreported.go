@@ -10,6 +10,26 @@ import (
 // hasResultStateFlag in the kind byte of an operation means that its ResultState follows.
 const hasResultStateFlag = 0x80
 
+// deliveryUnknownByte is the stored form of operation.DeliveryUnknown. No other state needs it, since ResultNotDue has no
+// byte. v0.5.0 reads it as ResultNotDue, which is the state that it gives such an operation in a copy.
+const deliveryUnknownByte = 0
+
+func encodeResultState(state ResultState) byte {
+	if state == operation.DeliveryUnknown {
+		return deliveryUnknownByte
+	}
+	return byte(state)
+}
+
+func (d *decoder) readResultState() ResultState {
+	stored := d.readByte()
+	if stored == deliveryUnknownByte {
+		return operation.DeliveryUnknown
+	}
+	d.require(ResultState(stored) < resultStateLimit)
+	return ResultState(stored)
+}
+
 // leaveResultsToLostCommits applies LeaveResultToOriginal to a copy of the database, and returns its redrawn intents.
 func (t transaction) leaveResultsToLostCommits(number walletNumber, h *header) ([]client.Entry, error) {
 	unreported, err := t.findOperations(number, termUnreported)

@@ -131,3 +131,13 @@ func TestOpenCorrectsAnOwnReceiveThatALaterReleaseKept(t *testing.T) {
 		}
 	}
 }
+
+// v0.5.0 has the same format version, and takes a state byte above 3 for damage.
+func TestEveryResultStateHasAByteThatTheLastReleaseReads(t *testing.T) {
+	for state := ResultDue; state < resultStateLimit; state++ {
+		row := appendOperation(nil, &Operation{ID: 1, Kind: KindSend, ResultState: state})
+		if decoded := (&decoder{data: row}).readOperation(); row[1] > 3 || decoded.ResultState != state {
+			t.Errorf("state %d has the byte %d and is read as %d, expected at most 3 and the same state", state, row[1], decoded.ResultState)
+		}
+	}
+}

@@ -68,7 +68,7 @@ const (
 	// A resume reports it too.
 	ResumeDue
 	// DeliveryUnknown is the state of a send or mint that was unreported when the wallet's files were copied. The
-	// original may have reported it since, unless a confirmed move has closed the gap.
+	// original may have reported it since, unless a confirmed move has closed the gap. It is stored as 0.
 	DeliveryUnknown
 	// ResultStateLimit is one more than the highest state.
 	ResultStateLimit
