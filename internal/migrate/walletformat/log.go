@@ -148,6 +148,7 @@ func (s *logState) listRecords() Records {
 	}
 	balance := replayed.GetBalance()
 	remainder := balance.Owned + balance.Sent + balance.Rotating
+	isReturned := map[Coin]bool{} // It has the coins of sends that came back to the wallet.
 	for _, id := range slices.Sorted(maps.Keys(s.operations)) {
 		operation := s.operations[id]
 		r.inferResultState(operation)
@@ -156,6 +157,15 @@ func (s *logState) listRecords() Records {
 			operation.BalanceChange = -operation.countCoins(StatusGone)
 		case KindReceive, KindMint, KindRestore:
 			operation.BalanceChange = operation.countCoins(StatusSaved) + operation.countCoins(StatusAdopted)
+		}
+		// As in version 2, a payment that its own wallet has received changes the balance in neither operation.
+		for _, item := range operation.Coins {
+			if operation.Kind == KindSend && item.Status == StatusSaved {
+				isReturned[item] = true
+			} else if operation.Kind == KindReceive && isReturned[item] {
+				operation.BalanceChange--
+				delete(isReturned, item)
+			}
 		}
 		records, remainder = append(records, Record{Operation: operation}), remainder-operation.BalanceChange
 	}
