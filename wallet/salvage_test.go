@@ -181,3 +181,27 @@ func TestRecoverWalletReplacesDamageThatNoRequestHasMet(t *testing.T) {
 	must(host.RecoverWallet(t.Context(), "shop"))
 	requireError(t, host.WriteBackup(t.Context(), io.Discard, wallet.BackupOptions{}), nil)
 }
+
+func TestRepeatOfALostCancelVoidsNoLaterPayment(t *testing.T) {
+	w := createTestWallet(t, 5)
+	sendCoins(t, w.Wallet, 2)
+	request := wallet.CancelRequest{All: true, IdempotencyKey: "undo"}
+	cancelID := must(w.Cancel(t.Context(), request)).ID
+	sendCoins(t, w.Wallet, 3)
+	w = w.salvageWithoutRow(t, historyTable, cancelID)
+	_, err := w.Cancel(t.Context(), request)
+	requireError(t, err, wallet.ErrOutcomeUnknown)
+	requireEqual(t, "sent count", w.Balance().Sent, 3)
+}
+
+func TestRepeatOfALostReceiveWithoutChangeIsNoRefusal(t *testing.T) {
+	payer, shop := createDollarWallet(t, 5), createDollarWallet(t, 2)
+	request := wallet.ReceiveRequest{Payment: sendAmount(t, payer, 5), Amount: 3, IdempotencyKey: "order"}
+	receiveID := must(shop.Receive(t.Context(), request)).ID
+	receivePayment(t, payer.Wallet, sendAmount(t, shop, 5))
+	must(shop.Check(t.Context(), wallet.CheckRequest{}))
+	shop = shop.salvageWithoutRow(t, historyTable, receiveID)
+	requireError(t, shop.AcknowledgeGap(shop.Gap().RestoreID), nil)
+	_, err := shop.Receive(t.Context(), request)
+	requireError(t, err, wallet.ErrOutcomeUnknown)
+}

@@ -27,7 +27,7 @@ func (s *Store) computeKeyTag(key string) treefile.Tag {
 }
 
 // computeOperationTag returns the tag of the key of operation. That of a receive, cancel or rotate
-// also identifies the request, because a repeat of such an operation is safe after its loss.
+// also identifies the request, because a repeat of such an operation may run after its loss.
 func (s *Store) computeOperationTag(operation *Operation) treefile.Tag {
 	if operation.IsSendOrMint() {
 		return s.computeKeyTag(operation.Key)

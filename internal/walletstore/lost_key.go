@@ -32,16 +32,19 @@ func (s *Store) checkKeyNotLost(key string) error {
 }
 
 // CheckLostRequest implements operation.Storage.
-func (s *Store) CheckLostRequest(request *Operation) error {
+func (s *Store) CheckLostRequest(request *Operation) (isRepeat bool, err error) {
 	lost := s.database.lostKeys.Load()
 	if len(lost.tags) == 0 {
-		return nil
+		return false, nil
 	}
 	receiveTag := s.computeOperationTag(&Operation{Kind: KindReceive, Key: request.Key})
-	if !lost.requestPrefixes[[requestPrefixSize]byte(receiveTag[:])] || lost.tags[s.computeOperationTag(request)] {
-		return nil
+	if !lost.requestPrefixes[[requestPrefixSize]byte(receiveTag[:])] {
+		return false, nil
 	}
-	return fmt.Errorf("%w: it belongs to a receive, cancel or rotate with other parameters, which was lost when %s was "+
+	if lost.tags[s.computeOperationTag(request)] {
+		return true, nil
+	}
+	return false, fmt.Errorf("%w: it belongs to a receive, cancel or rotate with other parameters, which was lost when %s was "+
 		"damaged or replaced by an older copy; repeat that request for its result", ErrKeyReused, databaseFileName)
 }
 

@@ -22,6 +22,7 @@ func (c *content) reconcile(seed *coin.Seed, ledger *client.Client) {
 	r := reconciler{c, seed, ledger}
 	r.linkRepayments()
 	r.endDepartedCoins()
+	r.creditMintedCoins()
 	r.endTransfersWithoutIntents()
 	r.deriveReservations()
 	r.accountForHoldings()
@@ -85,6 +86,34 @@ func (r reconciler) endDepartedCoins() {
 		}
 		send.RecountStatuses()
 	}
+}
+
+// creditMintedCoins saves each open coin of a mint whose first version the wallet holds, or has sent or rotated.
+// Only that mint can have created it. The coin's intent ends, since the servers would report a later version.
+func (r reconciler) creditMintedCoins() {
+	wasHeld, isMinted := map[coin.Version]bool{}, map[coin.Version]bool{}
+	for _, record := range r.operations {
+		if record.Kind == KindSend || record.Kind == KindRotate || record.Kind == KindCancel {
+			for _, item := range record.Coins {
+				wasHeld[item.Version] = true
+			}
+		}
+	}
+	for _, mint := range r.operations {
+		if mint.Kind != KindMint {
+			continue
+		}
+		for index, item := range mint.Coins {
+			if item.Status == StatusOpen && (wasHeld[item.Next()] || r.isHeld(item.Next())) {
+				mint.Coins[index].Status, isMinted[item.Version] = StatusSaved, true
+				mint.BalanceChange += item.GetAmount()
+			}
+		}
+		mint.RecountStatuses()
+	}
+	r.entries = slices.DeleteFunc(r.entries, func(entry client.Entry) bool {
+		return entry.Kind == client.EntryIntent && isMinted[entry.Version]
+	})
 }
 
 // endTransfersWithoutIntents ends the transfers that could never finish. A mint keeps its key, so that its

@@ -219,8 +219,10 @@ func TestLostIntentsRestartAReceiveButNotAMint(t *testing.T) {
 	if item := receive.Coins[0]; !replacement.Seed.DeriveMemoKey("receive").IsMemoOf(buildVersion(3, 2), item.Memo) {
 		t.Errorf("the saved coin is %+v, expected a memo by which a repeat reports it under its key", item)
 	}
-	requireSuccess(t, replacement.CheckLostRequest(&Operation{Kind: KindReceive, Key: "receive"}))
-	if err := replacement.CheckLostRequest(&Operation{Kind: KindReceive, Key: "receive", RequestDigest: []byte{1}}); !errors.Is(err, ErrKeyReused) {
+	if isRepeat, err := replacement.CheckLostRequest(&Operation{Kind: KindReceive, Key: "receive"}); !isRepeat || err != nil {
+		t.Errorf("CheckLostRequest of the lost receive = %t, %v, expected true, nil", isRepeat, err)
+	}
+	if _, err := replacement.CheckLostRequest(&Operation{Kind: KindReceive, Key: "receive", RequestDigest: []byte{1}}); !errors.Is(err, ErrKeyReused) {
 		t.Errorf("another request under the key has the error %v, expected ErrKeyReused", err)
 	}
 }

@@ -81,6 +81,8 @@ type Call struct {
 	// record is the operation that the request stores unless it is a repeat. Once isStored, only its ID may be read.
 	record   *Record
 	isStored bool
+	// isLostRepeat means that the Storage has lost an operation of the same request and Key.
+	isLostRepeat bool
 	// continued holds, oldest first, the stored operations that the call finishes and reports.
 	continued []*Record
 	// credited holds the offers that were transferred to the wallet before the call.
@@ -151,7 +153,7 @@ func (c *Call) finish(err error) State {
 	for _, name := range c.heldKeys {
 		c.machine.keys.release(name)
 	}
-	c.heldKeys, c.next, c.err = nil, nil, err
+	c.heldKeys, c.next, c.err = nil, nil, c.convertRefusal(err)
 	if err != nil {
 		c.result = Result{}
 	}

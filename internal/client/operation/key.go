@@ -2,6 +2,7 @@ package operation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -52,7 +53,7 @@ func (c *Call) lookUpCallerKey() State {
 	}
 	repeated, err := c.findRepeatedOperation()
 	if err == nil && repeated == nil {
-		err = c.machine.storage.CheckLostRequest(c.record)
+		c.isLostRepeat, err = c.machine.storage.CheckLostRequest(c.record)
 	}
 	switch {
 	case err != nil:
@@ -63,6 +64,8 @@ func (c *Call) lookUpCallerKey() State {
 	case repeated != nil:
 		//safeguard:drop caller-key-continues-operation
 		c.continued = []*Record{repeated}
+	case c.isLostRepeat && c.mayVoidLaterPayment():
+		return c.finish(errLostRepeat)
 	case c.namesCoins():
 		return c.continueWith((*Call).takeOverAutomaticKey)
 	}
@@ -101,6 +104,23 @@ func (c *Call) namesCoins() bool {
 		return false
 	}
 }
+
+// mayVoidLaterPayment reports whether a second run of the request can take a payment that was made after the first.
+func (c *Call) mayVoidLaterPayment() bool {
+	return c.request.Kind == KindCancel && !c.namesCoins() || c.request.TakesRestored
+}
+
+// convertRefusal replaces an err that says that the request has taken no coin, if its lost operation has taken them.
+// The host settles a step with a Peer by the payer's operation.
+func (c *Call) convertRefusal(err error) error {
+	if c.isLostRepeat && c.request.Peer == nil && (errors.Is(err, ErrNoChange) || errors.Is(err, ErrBalanceLimit)) {
+		return errLostRepeat
+	}
+	return err
+}
+
+var errLostRepeat = fmt.Errorf("%w: this request has already run under its idempotency key, and damage or a rollback has "+
+	"removed its result; this call changed nothing; settle that order by the history and its other party", ErrOutcomeUnknown)
 
 func (m *Machine) isSent(id coin.ID) bool {
 	holding, isHeld := m.client.GetHolding(id)

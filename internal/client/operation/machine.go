@@ -23,8 +23,9 @@ type Storage interface {
 	// that it has lost the send or mint with that key, the error wraps ErrKeyReused.
 	ListOperationsByKey(key string) ([]*Record, error)
 	// CheckLostRequest returns an error that wraps ErrKeyReused if the Storage knows that it has lost a receive,
-	// cancel or rotate with the Key of request, and with another Kind or RequestDigest.
-	CheckLostRequest(request *Record) error
+	// cancel or rotate with the Key of request, and with another Kind or RequestDigest. isRepeat means that it has lost
+	// one with the same.
+	CheckLostRequest(request *Record) (isRepeat bool, err error)
 	// ListUnkeyedOperations returns the operations of kind and digest for which HasAutomaticKey is true.
 	ListUnkeyedOperations(kind Kind, digest []byte) ([]*Record, error)
 	// ListOpenOperations returns the operations for which IsOpen is true.

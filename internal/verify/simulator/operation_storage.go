@@ -126,7 +126,7 @@ func (r *operationRun) ListOpenOperations() ([]*operation.Record, error) {
 }
 
 // CheckLostRequest implements operation.Storage. The run has no record of lost keys.
-func (*operationRun) CheckLostRequest(*operation.Record) error { return nil }
+func (*operationRun) CheckLostRequest(*operation.Record) (bool, error) { return false, nil }
 
 // ListAddressedSends implements operation.Storage.
 func (r *operationRun) ListAddressedSends() ([]*operation.Record, error) {
