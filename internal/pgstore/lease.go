@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -121,6 +122,15 @@ func (s *Store) useLeaseSession(use func(context.Context, *session) error) error
 	ctx, cancel := context.WithDeadline(s.leaseContext, *s.leaseExpiry.Load())
 	defer cancel()
 	return s.leasePool.run(ctx, s.config.Lease, s.config.Lease, use)
+}
+
+// startPositionWatchdog fails s after timeout, unless the caller stops the timer. A write to a hung disk cannot be
+// interrupted, and the renewals would otherwise keep a standby from taking over.
+func (s *Store) startPositionWatchdog(timeout time.Duration) *time.Timer {
+	return time.AfterFunc(timeout, func() {
+		err := s.fail(fmt.Errorf("a write of %s has not finished within %v", s.config.PositionPath, timeout))
+		slog.Error("the disk of the position file hangs, so this daemon stops renewing its lease", "error", err)
+	})
 }
 
 // syncPosition syncs the position file until s fails or is closed. A slow disk thus delays no commit or renewal.

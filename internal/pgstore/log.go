@@ -142,8 +142,10 @@ func (s *Store) commit(t *transaction) error {
 	}
 	next := s.getPosition(false)
 	next.CommitCount++
+	watchdog := s.startPositionWatchdog(s.config.Lease)
 	//safeguard:replace database-position-precedes-answer overwritePosition(s.openPosition, next) => error(nil)
-	if err := overwritePosition(s.openPosition, next); err != nil {
+	err = overwritePosition(s.openPosition, next)
+	if watchdog.Stop(); err != nil {
 		return err
 	}
 	s.log.addChanges(changes)

@@ -64,8 +64,10 @@ func openStore(owner *standby, begun *term) (s *Store, err error) {
 	s.head.Store(&snapshot{commitCount: begun.commitCount, sequence: begun.sequence, base: base})
 	s.log = logBuffer{changes: newChangeSet(), checkpointSize: defaultCheckpointSize}
 	s.workers.Go(s.keepLease)
+	watchdog := s.startPositionWatchdog(maxStallTimeout)
 	// A file that still called the previous term final would verify a timeline that lacks this one.
-	if s.openPosition, err = file.open(s.getPosition(false)); err == nil {
+	s.openPosition, err = file.open(s.getPosition(false))
+	if watchdog.Stop(); err == nil {
 		s.workers.Go(s.syncPosition)
 		err = s.connect()
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"example.com/lodestone/wallet"
@@ -64,13 +65,20 @@ func (f Failover) Serve(ctx context.Context, listener net.Listener) error {
 func (f Failover) waitForHost(ctx context.Context, hasServed bool) (*wallet.Host, error) {
 	for {
 		host, err := f.OpenHost(ctx)
-		isPermanent := !hasServed || errors.Is(err, wallet.ErrDatabaseConfig) || errors.Is(err, wallet.ErrCorrupt)
+		isPermanent := !hasServed && !isResourceShortage(err) ||
+			errors.Is(err, wallet.ErrDatabaseConfig) || errors.Is(err, wallet.ErrCorrupt)
 		if err == nil || isPermanent && !errors.Is(err, wallet.ErrUnavailable) || ctx.Err() != nil {
 			return host, err
 		}
 		f.Options.Logger.Warn("the host did not open, and will be opened again", "error", err)
 		time.Sleep(reopenDelay)
 	}
+}
+
+// isResourceShortage reports whether the system lacks descriptors, memory or buffers, which says nothing about the files.
+func isResourceShortage(err error) bool {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && (errno.Temporary() || errno == syscall.ENOMEM || errno == syscall.ENOBUFS)
 }
 
 func (f Failover) serveTerm(ctx context.Context, listener net.Listener, host *wallet.Host) error {
