@@ -138,6 +138,7 @@ To understand the main job, start with [where the time of the full storm goes](t
 - [What the simulator and the review of the protocol code found](simulator-findings.md)
 - [Checking the voting rules against a server that lies](simulator-lying-server.md)
 - [Finding overload loops in virtual time](simulated-overload.md)
+- [A model of the wallet's money under faults of its store](wallet-model.md)
 - [Can the simulator's checks fail?](safeguards.md)
 - [Real-process tests](real-process-tests.md)
 - [Shell cases as `testscript` files](cases-as-testscripts.md)
