@@ -162,9 +162,9 @@ func (w *Wallet) takeBackSend(ctx context.Context, send *operation.Record, reaso
 	}
 }
 
-// deliverOpenSends continues the addressed sends that no call has finished, and reports whether there were any.
-// The caller repeats it later, so an error that a repeat can cure needs no handling.
-func (w *Wallet) deliverOpenSends(ctx context.Context) (hasAny bool) {
+// deliverOpenSends continues the addressed sends that no call has finished,
+// and reports whether one has failed with an error that a repeat can cure.
+func (w *Wallet) deliverOpenSends(ctx context.Context) (needsRetry bool) {
 	if w.client.CountClaimableCoins(claim.KindSent) == 0 {
 		return false
 	}
@@ -176,7 +176,9 @@ func (w *Wallet) deliverOpenSends(ctx context.Context) (hasAny bool) {
 		if errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrNotExist) || errors.Is(err, ErrCorrupt) {
 			slog.Warn("a transfer between accounts waits for the operator",
 				"wallet", w.ID(), "id", send.ID, "error", err)
+		} else if err != nil && !errors.Is(err, ErrTransferReturned) {
+			needsRetry = true
 		}
 	}
-	return len(sends) > 0 || listErr != nil
+	return needsRetry || listErr != nil
 }

@@ -78,6 +78,7 @@ func (c *claimWatcher) countCoins(a *walletstore.Account) int {
 }
 
 // runTask checks the coins of a wallet, and schedules the next check if any remain.
+// An unfinished transfer is retried after claim.MinDelay, while the checks keep their backoff.
 func (c *claimWatcher) runTask(ctx context.Context, task claim.Task) {
 	var w *Wallet
 	var err error
@@ -85,11 +86,14 @@ func (c *claimWatcher) runTask(ctx context.Context, task claim.Task) {
 		w, err = c.host.loadWalletInService(task.Account)
 	}
 	next := claim.Task{Account: task.Account, CheckCount: task.CheckCount + 1}
+	needsRetry := false
 	if w != nil && c.kind == claim.KindSent {
 		//safeguard:drop host-finishes-stored-transfer
-		w.deliverOpenSends(ctx)
+		needsRetry = w.deliverOpenSends(ctx)
 	}
-	if w != nil {
+	if needsRetry && !task.IsCheckDue() {
+		next = task
+	} else if w != nil {
 		isPostponed := make(chan bool, 1)
 		source := c.host.reportSource.Load()
 		cancel := w.client.CheckClaims(c.kind, task, source, func(result bool) { isPostponed <- result })
@@ -102,6 +106,9 @@ func (c *claimWatcher) runTask(ctx context.Context, task claim.Task) {
 	}
 	c.mutex.Lock()
 	c.schedule.Finish(task.Account)
+	if needsRetry {
+		c.schedule.Retry(next, c.host.connection.Now())
+	}
 	c.mutex.Unlock()
 	// From here on, a change of the wallet adds a task by itself.
 	if err != nil || w != nil && w.client.CountClaimableCoins(c.kind) > 0 {

@@ -130,7 +130,9 @@ func (w *Wallet) runAddressedSend(ctx context.Context, request *TransferRequest)
 			return fmt.Errorf("payee: %w", payeeErr)
 		}
 		receive := operation.Request{Kind: operation.KindReceive}
-		return cmp.Or(payee.checkAccount(&receive), w.checkChange(payee, request.Amount))
+		// A stored send leaves the backlog, so only the payee's share bounds the stored transfers.
+		return cmp.Or(payee.checkAccount(&receive), w.checkChange(payee, request.Amount),
+			payee.client.CheckBacklog(w.CountPaymentCoins(send)))
 	})
 	w.sends.addOffers(result.Offers)
 	return result, err

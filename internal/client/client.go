@@ -115,6 +115,13 @@ func (c *Client) Receive(offers []Offer, reference uint64, timeout time.Duration
 	return c.transfers.Receive(offers, reference, "", timeout, done)
 }
 
+// CheckBacklog returns an error that wraps ErrBusy if Receive would refuse coinCount offers now.
+func (c *Client) CheckBacklog(coinCount int) error {
+	c.engine.Lock()
+	defer c.engine.Unlock()
+	return c.transfers.CheckBacklog(coinCount)
+}
+
 // Rotate transfers owned or sent coins to this wallet, which replaces their ANs,
 // voids their unclaimed payments and clears abandoned votes. done receives one
 // result per element of ids. ErrNotOwned and ErrBusy store nothing.

@@ -20,6 +20,14 @@ type Task struct {
 // MayPostpone reports whether an overload may still delay t.
 func (t Task) MayPostpone() bool { return time.Duration(t.WaitSeconds)*time.Second < MaxPostponement }
 
+// IsCheckDue reports whether t has waited for the delay of its CheckCount, or for MaxPostponement.
+// Only a task of [Schedule.Retry] may be taken sooner.
+func (t Task) IsCheckDue() bool {
+	return time.Duration(t.WaitSeconds)*time.Second >= min(computeDelay(t.CheckCount), MaxPostponement)
+}
+
+func computeDelay(checkCount uint8) time.Duration { return min(MinDelay<<(2*checkCount), MaxDelay) }
+
 // ComputePause returns the time from a host's check of coinCount coins of kind to its next one.
 // It spaces the checks of restored coins, which all wallets of a restored host have at once.
 func ComputePause(kind Kind, coinCount int) time.Duration {
@@ -32,7 +40,7 @@ func ComputePause(kind Kind, coinCount int) time.Duration {
 
 // Schedule holds at most one Task for each wallet of a host. The zero Schedule is empty. It has no lock.
 type Schedule struct {
-	// queues is indexed by CheckCount. All tasks of a queue have one delay, so they ascend by dueTime.
+	// queues is indexed by the argument of computeDelay. All tasks of a queue have one delay, so they ascend by dueTime.
 	// A task that differs from the one in tasks has been replaced.
 	queues [MaxCheckCount + 1]fifo.Queue[Task]
 	tasks  map[uint32]Task
@@ -40,6 +48,13 @@ type Schedule struct {
 
 // Add schedules task after the delay for its CheckCount, unless its wallet has a task.
 func (s *Schedule) Add(task Task, now time.Duration) {
+	s.enqueueTask(task, min(task.CheckCount, MaxCheckCount), now)
+}
+
+// Retry is Add with MinDelay, for a wallet that has other work than the check. It keeps the CheckCount.
+func (s *Schedule) Retry(task Task, now time.Duration) { s.enqueueTask(task, 0, now) }
+
+func (s *Schedule) enqueueTask(task Task, queueIndex uint8, now time.Duration) {
 	if _, exists := s.tasks[task.Account]; exists {
 		return
 	}
@@ -47,11 +62,11 @@ func (s *Schedule) Add(task Task, now time.Duration) {
 		s.tasks = map[uint32]Task{}
 	}
 	task.CheckCount = min(task.CheckCount, MaxCheckCount)
-	delay := min(MinDelay<<(2*task.CheckCount), MaxDelay)
+	delay := computeDelay(queueIndex)
 	task.dueTime = now + delay
 	task.WaitSeconds = min(task.WaitSeconds, uint16(MaxPostponement/time.Second)) + uint16(delay/time.Second)
 	s.tasks[task.Account] = task
-	s.queues[task.CheckCount].Push(task)
+	s.queues[queueIndex].Push(task)
 }
 
 // Restart schedules a first check of account, unless one is waiting.

@@ -79,3 +79,22 @@ func TestHostChecksAtMost50WalletsOr6400RestoredCoinsASecond(t *testing.T) {
 		}
 	}
 }
+
+func TestRetriesKeepTheBackoffOfChecks(t *testing.T) {
+	var s Schedule
+	var now time.Duration
+	var checkTimes []time.Duration
+	for task := (Task{}); len(checkTimes) < 5; {
+		start := now
+		s.Retry(task, now)
+		if task = takeNextTask(&s, &now); now-start != MinDelay {
+			t.Fatalf("a retry waited %v, expected %v", now-start, MinDelay)
+		}
+		if s.Finish(task.Account); task.IsCheckDue() {
+			checkTimes, task = append(checkTimes, now/time.Second), Task{CheckCount: task.CheckCount + 1}
+		}
+	}
+	if expected := []time.Duration{5, 25, 105, 225, 345}; !slices.Equal(checkTimes, expected) {
+		t.Errorf("the checks are due at %d s, expected %d", checkTimes, expected)
+	}
+}

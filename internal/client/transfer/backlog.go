@@ -16,6 +16,13 @@ func (m *Manager) admit(coinCount int) (int, error) {
 	return cost, nil
 }
 
+// CheckBacklog returns the error with which a new transfer of coinCount coins would be refused now, or nil.
+func (m *Manager) CheckBacklog(coinCount int) error {
+	cost, err := m.admit(coinCount)
+	m.complete(cost)
+	return err
+}
+
 // complete removes cost from the backlog, unless ReleaseLimiter has done so.
 func (m *Manager) complete(cost int) {
 	cost = min(cost, int(m.backlogCost))
