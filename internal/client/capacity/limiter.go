@@ -28,14 +28,18 @@ const (
 // maxCost is the cost of the largest call.
 const maxCost = 32
 
-// ComputeTransferLimit returns the limit for a transfer of cost by a wallet that has walletCost in the backlog. A hosted wallet may take as
-// much as it leaves below SendLimit, and at least maxCost. Undecided transfers count against all but that minimum, so that they stop no other wallet.
+// ordinaryWalletCost is the part of the backlog up to which a hosted wallet's transfers take precedence over all sends.
+const ordinaryWalletCost = int(SendLimit) / 16
+
+// ComputeTransferLimit returns the limit for a transfer of cost by a wallet that has walletCost in the backlog. Beyond
+// ordinaryWalletCost, a hosted wallet may take as much as it leaves below SendLimit. Undecided transfers count against all but
+// its first maxCost, so that they stop no other wallet.
 func (l *Limiter) ComputeTransferLimit(isHosted bool, walletCost, cost int) Limit {
 	if l == nil || isHosted && walletCost+cost <= maxCost {
 		return TransferLimit
 	}
 	limit := TransferLimit
-	if isHosted {
+	if isHosted && walletCost+cost > ordinaryWalletCost {
 		limit = SendLimit - Limit(walletCost+cost)
 	}
 	return limit - Limit(l.undecidedCost.Load())

@@ -26,6 +26,21 @@ func TestSendsAreRefusedBeforeTransfers(t *testing.T) {
 	}
 }
 
+func TestHostedTransfersAreAdmittedWhileSendsAreRefused(t *testing.T) {
+	const walletCount, paymentsPerWallet = 20, 36
+	var l Limiter
+	cost := ComputeCost(50)
+	for index := range walletCount * paymentsPerWallet {
+		walletCost := index / walletCount * cost
+		if err := l.Reserve(cost, l.ComputeTransferLimit(true, walletCost, cost)); err != nil {
+			t.Fatalf("transfer %d of a wallet with the cost %d fails with %v, expected nil", index, walletCost, err)
+		}
+	}
+	if err := l.Reserve(1, SendLimit); !errors.Is(err, ErrBusy) {
+		t.Errorf("a send fails with %v, expected ErrBusy", err)
+	}
+}
+
 func TestSlotsPassToWaitersInOrder(t *testing.T) {
 	var l Limiter
 	var order []int
