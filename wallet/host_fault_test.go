@@ -84,8 +84,10 @@ func TestSendThatIsStoredBeforeAClosureSucceeds(t *testing.T) {
 	var calls sync.WaitGroup
 	var sent wallet.SendResult
 	var sendErr, transferErr, closeErr error
-	calls.Go(func() { sent, sendErr = alice.Send(t.Context(), wallet.SendRequest{Amount: 200}) })
+	// The blocked hook holds the lock of the file system, so the transfer must read its key before the first write.
 	calls.Go(func() { _, transferErr = host.Transfer(t.Context(), buildTransfer("alice", "bob", 500)) })
+	waitUntil(t, "the transfer is queued", func() bool { return alice.Balance().Sent == 500 })
+	calls.Go(func() { sent, sendErr = alice.Send(t.Context(), wallet.SendRequest{Amount: 200}) })
 	waitUntil(t, "both sends are queued", func() bool { return alice.Balance().Sent == 700 })
 	calls.Go(func() {
 		closeErr = host.CloseAccount("alice", wallet.CloseAccountOptions{AllowCoins: true, AllowPending: true})
