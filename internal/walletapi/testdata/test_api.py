@@ -496,7 +496,8 @@ class ApiTest(unittest.TestCase):
         closed = host.select_wallet("alice", host.token)
         closed.prefix = "/closed-accounts/alice"
         first = self.require_success(closed.post("/v1/send", {"count": 2}, "payout-1"))
-        self.require_error(alice.post("/v1/send", {"count": 2}, "payout-1"), 410, "account_closed")
+        self.require_error(alice.post("/v1/send", {"count": 2}, "payout-1"), 409, "outcome_unknown")
+        self.require_error(alice.post("/v1/send", {"count": 1}, "payout-2"), 410, "account_closed")
         self.assertEqual(self.require_success(closed.post("/v1/send", {"count": 2}, "payout-1")), {**first, "is_repeat": True})
         second = self.require_success(closed.post("/v1/send", {"count": 1}, "payout-2"))
         for sent in first, second:
