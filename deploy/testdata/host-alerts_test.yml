@@ -23,6 +23,10 @@ tests:
       - {series: 'lodestone_wallet_undelivered_events{host="main", instance="a"}', values: 5x90}
       - {series: 'lodestone_wallet_webhook_attempts_total{host="main", instance="a", result="ok"}', values: 0+9x90}
     promql_expr_test:
+      # At 70m, the standby b has answered unavailable for longer than LodestoneHostReadsFailing waits.
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: []
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 90m
         exp_samples: []
