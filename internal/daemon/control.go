@@ -103,6 +103,7 @@ func (p *process) handleSnapshot(response http.ResponseWriter, httpRequest *http
 	if err == nil {
 		path, err = p.writeSnapshot(request)
 	}
+	p.health.isSnapshotFailing.Store(err != nil)
 	if err != nil {
 		p.metrics.SnapshotFailures.Inc()
 		p.Logger.Error("snapshot failed", "error", err)

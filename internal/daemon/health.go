@@ -24,7 +24,7 @@ type health struct {
 	contactStartedAt, contactCheckedAt atomic.Int64
 	snapshotAge                        timedRead[float64]
 	// These are the fields of monitor.Status with the same names.
-	isStoreDamaged, isCheckpointFailing atomic.Bool
+	isStoreDamaged, isCheckpointFailing, isSnapshotFailing atomic.Bool
 }
 
 func (h *health) isStalled(now time.Duration) bool {

@@ -48,6 +48,7 @@ func (p *process) writeSnapshot(request SnapshotRequest) (path string, err error
 		return "", fmt.Errorf("an earlier snapshot has not ended after %v; check its disk", snapshotStallTimeout)
 	}
 	defer time.AfterFunc(snapshotStallTimeout, func() {
+		p.health.isSnapshotFailing.Store(true)
 		p.metrics.SnapshotFailures.Inc()
 		p.Logger.Error("a snapshot has not ended; check its disk", "destination", request.Destination, "seconds", snapshotStallTimeout.Seconds())
 	}).Stop()

@@ -78,6 +78,7 @@ func (p *process) buildStatus() *monitor.Status {
 		Time: p.WallClock(), UptimeSeconds: (readBootClock() - p.startedAt).Seconds(), ProcessID: os.Getpid(),
 		SnapshotAgeSeconds: p.health.snapshotAge.get(p.readSnapshotAge), WireVersion: wire.Version, FleetSequence: p.tracker.GetFleet().GetSequence(),
 		IsStoreDamaged: p.health.isStoreDamaged.Load(), IsCheckpointFailing: p.health.isCheckpointFailing.Load(),
+		IsSnapshotFailing: p.health.isSnapshotFailing.Load(),
 	}
 	status.CPUSeconds, status.PeakRSSBytes = readResourceUsage()
 	if running := p.running.Load(); running != nil {

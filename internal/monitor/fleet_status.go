@@ -71,6 +71,7 @@ type ServerSummary struct {
 	generationSum, voteCount int64
 	hasJustReturned          bool
 	hasOldSnapshot           bool
+	isSnapshotFailing        bool
 	// isConnecting means that any lack of LivePeers is too recent to report.
 	isConnecting bool
 }
@@ -159,6 +160,7 @@ func (s *ServerSummary) fetch(ctx context.Context, fleetID string) map[int][]str
 		s.generationSum, s.voteCount = node.Coins.GenerationSum, int64(node.Coins.Votes)
 		s.UnservedIPs, s.Relays = status.UnservedIPs, status.listRelays()
 		s.IsStoreDamaged, s.IsCheckpointFailing = status.IsStoreDamaged, status.IsCheckpointFailing
+		s.isSnapshotFailing = status.IsSnapshotFailing
 		s.hasOldSnapshot = status.SnapshotAgeSeconds != nil && *status.SnapshotAgeSeconds > maxSnapshotAge.Seconds()
 		s.hasJustReturned = status.ContactSeconds < ReturnDuration.Seconds()
 		s.State, s.Version, s.UptimeSeconds, s.AddressError = status.State, status.Version, status.UptimeSeconds, status.AddressError

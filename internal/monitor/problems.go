@@ -71,6 +71,9 @@ func listProblems(status *FleetStatus) []Problem {
 	if indexes := status.ListServers(func(server ServerSummary) bool { return server.hasOldSnapshot }); len(indexes) > 0 {
 		addWarning("Servers %v have written no snapshot for a day", indexes)
 	}
+	if indexes := status.ListServers(func(server ServerSummary) bool { return server.isSnapshotFailing }); len(indexes) > 0 {
+		addWarning("The latest snapshot of servers %v has failed: see their logs", indexes)
+	}
 	if index := slices.IndexFunc(status.Servers, func(server ServerSummary) bool {
 		return server.lacksPeers(status.ServingCount) && !server.isConnecting
 	}); index >= 0 {

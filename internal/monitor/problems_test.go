@@ -22,6 +22,7 @@ func TestEachFaultIsAProblem(t *testing.T) {
 		{"another copy of the fleet", true, func(s *Status) { s.Node.DiscardCause = membership.DiscardForeign }},
 		{"conflicting records", true, func(s *Status) { s.Node.Counters.RollbackConflicts = 1 }},
 		{"no snapshot for a day", false, func(s *Status) { s.SnapshotAgeSeconds = new(2 * maxSnapshotAge.Seconds()) }},
+		{"snapshot of servers [3] has failed", false, func(s *Status) { s.IsSnapshotFailing = true }},
 		{"not ready: those of servers [3]", false, func(s *Status) { s.Node.Relays[0].IsReady = false }},
 		{"fewer than 19 servers", false, func(s *Status) { s.Node.Relays[0].LinkedServers = 18 }},
 		{"expires within a week", false, func(s *Status) { s.Node.Relays[0].Expiry = time.Now().Add(time.Hour) }},

@@ -71,6 +71,8 @@ type Status struct {
 	IsStoreDamaged bool `json:"is_store_damaged,omitempty"`
 	// IsCheckpointFailing means that the latest checkpoint has failed.
 	IsCheckpointFailing bool `json:"is_checkpoint_failing,omitempty"`
+	// IsSnapshotFailing means that the latest snapshot of this process has failed or stalled.
+	IsSnapshotFailing bool `json:"is_snapshot_failing,omitempty"`
 	// DisconnectedRelays are the server's relays that have connected to this process, lack a link, and announced no stop.
 	DisconnectedRelays []RelaySummary `json:"disconnected_relays,omitempty"`
 	// AddressError says why peers cannot connect to the server's published addresses.
