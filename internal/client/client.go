@@ -56,6 +56,7 @@ func New(config Config, entries iter.Seq[Entry]) *Client {
 			c.engine.Ledger.Apply(&entry)
 		}
 	}
+	c.engine.Ledger.MarkStoredSuspects()
 	return c
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/lodestone/internal/client"
+	"example.com/lodestone/internal/client/ledger"
 	"example.com/lodestone/internal/protocol/coin"
 	"example.com/lodestone/internal/protocol/quorum"
 	"example.com/lodestone/internal/wire"
@@ -235,4 +236,55 @@ func TestScanFindsCoinsWithWrongANs(t *testing.T) {
 	if f.waitUntil("the scan ends", time.Minute, func() bool { return isDone }); !slices.Equal(found, expected) {
 		t.Errorf("the scan found %v, expected %v", found, expected)
 	}
+}
+
+// checkCoins returns once c has stored that ids are fractured.
+func (f *walletFleet) checkCoins(c *client.Client, ids ...coin.ID) {
+	var statuses []client.CoinStatus
+	c.Check(ids, time.Minute, func(result []client.CoinStatus, err error) {
+		f.requireNoError(err)
+		statuses = result
+	})
+	f.waitUntil("the check ends", time.Minute, func() bool { return statuses != nil })
+	for _, status := range statuses {
+		if status.Health != client.HealthFractured {
+			f.tb.Fatalf("coin %d is %v, expected fractured", status.Coin, status.Health)
+		}
+	}
+}
+
+// With 13 unconfirmed servers, a new process checks the coin before it repairs it.
+func TestRestartedWalletReplacesStoredWrongANs(t *testing.T) {
+	t.Parallel()
+	f := newWalletFleet(t, 2, time.Millisecond)
+	f.storeWrongNumbers(1, 1<<13-1)
+	w := f.openWallet(f.listSavedEntries(0, 1))
+	f.checkCoins(w.Client, 1)
+	f.restartWallet(w, w.entries)
+	f.awaitRightNumbers(10*time.Second, 0, 1)
+}
+
+func TestHostReplacesWrongANsThatARepairFinds(t *testing.T) {
+	t.Parallel()
+	const coinCount, accountCount, wrongCoin = 64, 8, 21
+	f, h := newHostFleet(t, coinCount, accountCount)
+	f.storeWrongNumbers(wrongCoin, (1<<12-1)<<1)
+	f.wipeTarget()
+	f.runFor(time.Second)
+	h.start()
+	f.awaitRightNumbers(10*time.Second, wrongCoin)
+}
+
+func TestRestartedHostReplacesStoredWrongANs(t *testing.T) {
+	t.Parallel()
+	const coinCount, accountCount, wrongCoin, wrongServers = 64, 8, 21, 1<<13 - 1
+	f, h := newHostFleet(t, coinCount, accountCount)
+	f.storeWrongNumbers(wrongCoin, wrongServers)
+	account := h.accounts[wrongCoin%accountCount]
+	account.entries = append(account.entries, client.Entry{
+		Kind: ledger.EntryUnconfirmed, Version: coin.Version{Coin: wrongCoin, Generation: 1}, UnconfirmedServers: wrongServers,
+	})
+	h.syncedCounts[wrongCoin%accountCount]++
+	h.start()
+	f.awaitRightNumbers(10*time.Second, wrongCoin)
 }

@@ -98,10 +98,11 @@ func (k *Check) EndBatches() {
 func (k *Check) runBatch(start int, statuses []CoinStatus, mayRepeat bool) {
 	c := k.caller
 	request := &wire.Request{Op: wire.OpCheck, Resolve: !k.Via.UseRelay, Coins: make([]coin.Version, len(statuses))}
-	request.NeedsChecksums = k.getSeed != nil && (k.VerifiesNumbers || c.SuspectsNumbers)
 	for index := range statuses {
 		request.Coins[index] = statuses[index].Version
 	}
+	request.NeedsChecksums = k.getSeed != nil &&
+		(k.VerifiesNumbers || c.SuspectsNumbers || slices.ContainsFunc(request.Coins, c.Engine.Ledger.IsStoredSuspect))
 	var replies [coin.MaxServers]*wire.Reply
 	acknowledgements := new([coin.MaxServers]ledger.Acknowledgement)
 	b := &batch{Exchange: rpc.Exchange{Caller: c}}

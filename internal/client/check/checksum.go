@@ -15,13 +15,14 @@ func (k *Check) verifyNumbers(
 ) {
 	var hasWrongNumber atomic.Bool
 	k.caller.Engine.ForEach(len(versions), func(index int) {
-		seed, version := k.getSeed(start+index), versions[index]
+		seed, version, status := k.getSeed(start+index), versions[index], &k.statuses[start+index]
 		for server := range servers.Members() {
 			reply := replies[server]
 			report := &reply.Reports[index]
 			if reply.Checksums != nil && report.Record.Generation == version.Generation && report.HasSettledNumber() &&
 				reply.Checksums[index] != seed.DeriveNumber(version, server).DeriveChecksum() {
 				report.HasNumber = false
+				status.WrongNumberServers = status.WrongNumberServers.With(server)
 				hasWrongNumber.Store(true)
 			}
 		}

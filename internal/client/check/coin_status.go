@@ -63,6 +63,8 @@ type CoinStatus struct {
 	coin.Version
 	Health  Health
 	Servers [coin.MaxServers]ServerState
+	// WrongNumberServers holds the servers in ServerNoNumber whose AN has a wrong checksum.
+	WrongNumberServers quorum.Set
 	// memo is the memo under which the servers show the coin's root.
 	memo coin.Memo
 	// isSaved means that the attestations show this version as saved.

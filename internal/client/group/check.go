@@ -49,11 +49,13 @@ func (g *Group) startCheck() {
 			return
 		}
 		var coins []ledger.HeldCoin
+		verifiesNumbers := false
 		count := min(len(q.queued), maxCheckSize)
 		for _, id := range q.queued[:count] {
 			if pending := g.pending[id]; pending.isExcluded {
 				version := coin.Version{Coin: id, Generation: pending.generation}
 				coins = append(coins, ledger.HeldCoin{Version: version, Memo: pending.memo, Account: pending.account})
+				verifiesNumbers = verifiesNumbers || pending.needsChecksums
 			}
 		}
 		q.queued = q.queued[count:]
@@ -61,7 +63,7 @@ func (g *Group) startCheck() {
 			q.activeCount++
 			q.intervalTimer.Stop()
 			q.intervalTimer = g.engine.StartTimer(checkInterval, g.startCheck)
-			g.checkCoins(coins, false, g.handleStatuses)
+			g.checkCoins(coins, verifiesNumbers, g.handleStatuses)
 		}
 	}
 }
@@ -118,6 +120,10 @@ func (g *Group) applyStatus(status *check.CoinStatus, hasQuorum bool) (refusalCo
 	pending, exists := g.findCoin(status.Version)
 	if !exists {
 		return 0, false
+	}
+	// No sweep follows a wrong AN, so the account must store its server and submit the coin for it.
+	if status.WrongNumberServers&^pending.submitted != 0 {
+		g.returnCoin(status.Coin, pendingCoin{generation: pending.generation, account: pending.account}, false)
 	}
 	confirmed, stamp := status.FindConfirmedServers(&g.engine.Ledger)
 	for target := range (confirmed & pending.getTargets()).Members() {

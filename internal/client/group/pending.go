@@ -20,6 +20,8 @@ type pendingCoin struct {
 	unconfirmed  quorum.Set
 	refusalCount uint8
 	isSent       bool
+	// needsChecksums means that the coin is checked before any repair, although its account may have found a wrong AN.
+	needsChecksums bool
 	// isExcluded means that the coin is being checked, or backs off.
 	isExcluded bool
 }
@@ -73,6 +75,7 @@ func (g *Group) addCoin(added *[coin.MaxServers][]coin.ID, id coin.ID, c pending
 	c.refusalCount, c.isSent = max(c.refusalCount, previous.refusalCount), c.isSent || previous.isSent
 	// A sent coin is probably claimed. One that too few servers have confirmed probably passes.
 	isDoubtful := c.isSent || (g.engine.Size.All()&^c.unconfirmed).Len() < g.engine.Size.Quorum()
+	c.needsChecksums = previous.needsChecksums || isDoubtful && c.submitted != 0
 	if isDoubtful && c.refusalCount == 0 && !c.isExcluded {
 		c.isExcluded, g.checks.queued = true, append(g.checks.queued, id)
 	}

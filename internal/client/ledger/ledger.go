@@ -14,7 +14,7 @@ import (
 	"example.com/lodestone/internal/wire"
 )
 
-// maxRetiredCount bounds ledger.retired. An offer of an older version goes to the
+// maxRetiredCount bounds coinHistory.retired. An offer of an older version goes to the
 // servers, which hold a later record or another memo, so it is not saved again.
 const maxRetiredCount = 64
 
@@ -81,9 +81,8 @@ type Ledger struct {
 	unconfirmedServers map[coin.ID]quorum.Set
 	intents            map[coin.Version]*Entry
 	provisional        map[coin.ID]provisionalCoin
-	// retired holds the latest maxRetiredCount versions that were credited and are no longer held.
-	// It is nil until there is one.
-	retired *[]coin.Version
+	// history is nil until it has an element.
+	history *coinHistory
 	// sent indexes the holdings in StateSent.
 	sent map[coin.ID]struct{}
 	// order lists the owned coins from oldest to newest, among stale and repeated IDs.
@@ -328,26 +327,26 @@ func (l *Ledger) retire(version coin.Version) {
 	if _, isHeld := l.find(version); isHeld {
 		l.removeHolding(version.Coin)
 		delete(l.unconfirmedServers, version.Coin)
+		l.unmarkStoredSuspect(version.Coin)
 	}
-	if l.retired == nil {
-		l.retired = new([]coin.Version)
+	h := l.ensureHistory()
+	if len(h.retired) == maxRetiredCount {
+		h.retired = slices.Delete(h.retired, 0, 1)
 	}
-	if len(*l.retired) == maxRetiredCount {
-		*l.retired = slices.Delete(*l.retired, 0, 1)
-	}
-	*l.retired = append(*l.retired, version)
+	h.retired = append(h.retired, version)
 }
 
 func (l *Ledger) getRetired() []coin.Version {
-	if l.retired == nil {
+	if l.history == nil {
 		return nil
 	}
-	return *l.retired
+	return l.history.retired
 }
 
 func (l *Ledger) setUnconfirmedServers(id coin.ID, unconfirmedServers quorum.Set) {
 	if unconfirmedServers == 0 {
 		lazymap.Delete(&l.unconfirmedServers, id)
+		l.unmarkStoredSuspect(id)
 	} else {
 		lazymap.Put(&l.unconfirmedServers, id, unconfirmedServers)
 	}
