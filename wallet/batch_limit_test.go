@@ -6,24 +6,25 @@ import (
 )
 
 func TestBatchLimitDrainsABacklogAtEachKindOfReceiver(t *testing.T) {
-	const backlog, timeout = 10_000, 30 * time.Second
+	const backlog = 10_000
 	for name, receiver := range map[string]struct {
 		limit                  batchLimit
 		latency, eventDuration time.Duration
 		maxEventCount          int
 		maxRequestCount        int
 	}{
-		"a latency of 6 s":          {batchLimit{1, false}, 6 * time.Second, 0, MaxEventBatchSize, 20},
-		"a latency of 25 s":         {batchLimit{1, false}, 25 * time.Second, 0, MaxEventBatchSize, 150},
-		"40 ms for each event":      {batchLimit{1, false}, 0, 40 * time.Millisecond, MaxEventBatchSize, 25},
-		"a gateway that has failed": {batchLimit{1, true}, 200 * time.Millisecond, 0, MaxEventBatchSize, 60},
-		"a limit of 100 events":     {batchLimit{MaxEventBatchSize, false}, time.Millisecond, 0, 100, 180},
+		"a latency of 6 s":          {batchLimit{eventCount: 1}, 6 * time.Second, 0, MaxEventBatchSize, 20},
+		"a latency of 25 s":         {batchLimit{eventCount: 1}, 25 * time.Second, 0, MaxEventBatchSize, 150},
+		"40 ms for each event":      {batchLimit{eventCount: 1}, 0, 40 * time.Millisecond, MaxEventBatchSize, 45},
+		"a gateway that has failed": {batchLimit{eventCount: 1, wasRefused: true}, 200 * time.Millisecond, 0, MaxEventBatchSize, 60},
+		"a limit of 100 events":     {batchLimit{eventCount: MaxEventBatchSize}, time.Millisecond, 0, 100, 180},
 	} {
 		requestCount := 0
 		for limit, remainingCount := receiver.limit, backlog; remainingCount > 0; requestCount++ {
 			eventCount := min(limit.eventCount, remainingCount)
 			duration := receiver.latency + time.Duration(eventCount)*receiver.eventDuration
-			if duration > timeout {
+			// A receiver whose latency allows it may be behind a gateway with a timeout of 15 s.
+			if timeout := max(15*time.Second, receiver.latency); duration > timeout {
 				t.Fatalf("%s: a batch of %d events took %v, expected at most %v", name, eventCount, duration, timeout)
 			} else if eventCount > receiver.maxEventCount {
 				limit.recordRefusal(eventCount)

@@ -31,7 +31,7 @@ const (
 // The first call starts at the oldest event. No other call waits for consume.
 //
 // After an error that wraps [ErrTooLarge], it passes the same events in batches of half the size,
-// which then grow slowly. It also limits a batch to what consume can be expected to process in 20 s.
+// which then grow slowly. It also limits a batch to what consume can be expected to process in 10 to 20 s.
 //
 // The After of a batch is the Next of the previous one, unless the directory was restored,
 // or events have reached [EventRetention] before their delivery.

@@ -261,9 +261,9 @@ func TestDeliveryFitsABatchToTheSpeedOfItsConsumer(t *testing.T) {
 	defer stop()
 	first := <-attempts
 	requireError(t, alice.AddEvents(300, "burst-", 1), nil)
-	time.Sleep(time.Duration(len(first.Events)) * 80 * time.Millisecond)
+	time.Sleep(time.Duration(len(first.Events)) * 40 * time.Millisecond)
 	results <- nil
 	if count := len((<-attempts).Events); count > 250 || count <= len(first.Events) {
-		t.Errorf("the batch has %d events, expected more than %d, and at most the 250 that take 20 s", count, len(first.Events))
+		t.Errorf("the batch has %d events, expected more than %d, and at most the 250 that take 10 s", count, len(first.Events))
 	}
 }

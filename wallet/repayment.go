@@ -78,7 +78,10 @@ func (w *Wallet) addRepayment(result *TransferResult, stored operation.Result) {
 	result.Kept -= repayment.Amount
 	result.IsRepaymentUncertain = !send.IsAddressed() && send.UncertainCount > 0 && w.client.GetGap().RestoreID != 0
 	if !send.IsAddressed() && amounts[operation.StatusSaved] > 0 {
-		result.CancelledRepayment = &Repayment{ID: repayment.ID, Amount: limitAmount(amounts[operation.StatusSaved])}
+		// An uncertain coin that has come back may instead have paid this wallet.
+		if !result.IsRepaymentUncertain {
+			result.CancelledRepayment = &Repayment{ID: repayment.ID, Amount: limitAmount(amounts[operation.StatusSaved])}
+		}
 		return
 	}
 	repayment.Payment = w.derivePayment(send.Coins)

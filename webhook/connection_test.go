@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/lodestone/wallet"
 )
@@ -69,14 +70,17 @@ func TestPageIsTooLargeAfter413OrThreeTimeouts(t *testing.T) {
 			if _, _ = io.Copy(io.Discard, request.Body); status.Load() == 0 {
 				<-request.Context().Done()
 			} else {
+				if status.Load() == http.StatusBadGateway {
+					time.Sleep(15 * time.Second)
+				}
 				response.WriteHeader(int(status.Load()))
 			}
 		})
-		// The status 0 is no answer.
+		// The status 0 is no answer, and 502 comes after 15 s.
 		for index, attempt := range []struct {
 			status     int32
 			isTooLarge bool
-		}{{413, true}, {0, false}, {0, false}, {503, false}, {0, false}, {504, false}, {0, true}, {0, false}} {
+		}{{413, true}, {0, false}, {0, false}, {503, false}, {0, false}, {504, false}, {0, true}, {502, false}, {502, false}, {502, true}} {
 			status.Store(attempt.status)
 			if err := sender.Send(t.Context(), onePage); err == nil || errors.Is(err, wallet.ErrTooLarge) != attempt.isTooLarge {
 				t.Errorf("attempt %d returned %v, expected an error with isTooLarge = %t", index, err, attempt.isTooLarge)

@@ -38,6 +38,8 @@ const (
 	// maxSlowAttempts is how many attempts in a row a receiver gets to process one page in time.
 	// One that had stored the page would have answered a repeat at once.
 	maxSlowAttempts = 3
+	// minSlowDuration is the time from which any failure may be the timeout of a gateway, whatever its status.
+	minSlowDuration = 5 * time.Second
 )
 
 // Message is the body of a request.
@@ -97,7 +99,7 @@ func CheckURL(rawURL string) error {
 
 // Send makes one attempt to post page, which has at least one event, and returns nil after a 2xx status.
 // The same page always gets the same webhook-id. It reads the secrets again, so a replaced file takes effect at once.
-// The error wraps [wallet.ErrTooLarge] after the status 413, and after three timeouts of the receiver in a row.
+// The error wraps [wallet.ErrTooLarge] after the status 413, and after three slow failures of the receiver in a row.
 func (s *Sender) Send(ctx context.Context, page wallet.EventPage) error {
 	var isWritten atomic.Bool
 	trace := httptrace.ClientTrace{WroteRequest: func(info httptrace.WroteRequestInfo) { isWritten.Store(info.Err == nil) }}
@@ -105,8 +107,9 @@ func (s *Sender) Send(ctx context.Context, page wallet.EventPage) error {
 	if err != nil {
 		return fmt.Errorf("sign the webhook: %w", err)
 	}
+	startTime := time.Now()
 	status, err := s.postRequest(request)
-	isSlow := status == http.StatusGatewayTimeout || isWritten.Load() && errors.Is(err, context.DeadlineExceeded)
+	isSlow := status == http.StatusGatewayTimeout || err != nil && isWritten.Load() && time.Since(startTime) >= minSlowDuration
 	if isSlow && s.slowAttemptCount.Add(1) < maxSlowAttempts {
 		return err
 	}

@@ -16,7 +16,7 @@ A new phone with the fleet's first file reported 0.12 USD as the paid price 12. 
 The command asks for 1 s instead. If the unit arrives later in that command, it exits with 15.
 
 **The first version missed a case** (`late-unit-passes-price-as-cents`, by a further tester). It compared the unit while the succession was still being downloaded, and exited 0 in 6 of 20 attempts. `mint` had no such check, and `send` read its two amounts under different units.
-The check now waits for the download, counts an unfinished one as a unit, and follows every command that asks the servers. Both amounts are read after one question.
+The check now waits for the download, counts an unfinished one as a unit, and follows every command that asks the servers. Both amounts are read after one question. The table of exit codes then still said that 15 changes nothing (`exit-15-denies-finished-transfer`).
 
 **Cost.** Scripts that pass whole numbers in a fleet with decimals must change. Without a unit, a command with an amount takes one more round trip, or 1 s more offline, and the phone's `ParseAmount` needs the servers.
 

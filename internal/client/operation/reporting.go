@@ -2,6 +2,7 @@ package operation
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"example.com/lodestone/internal/protocol/coin"
@@ -61,10 +62,11 @@ func (c *Call) readRepeatedOutcomes() error {
 	}
 	if c.request.PaymentID != 0 {
 		send, err := c.machine.FindSend(c.request.PaymentID)
-		if err != nil {
+		if err == nil {
+			requested = send.Coins
+		} else if !errors.Is(err, ErrNotFound) { // A salvage may have lost the send.
 			return err
 		}
-		requested = send.Coins
 	}
 	if len(repeated.Coins) < len(requested) {
 		isListed := map[coin.Version]bool{}
