@@ -51,6 +51,8 @@ func buildReceipt(result wallet.TransferResult) (*Receipt, error) {
 	switch err := result.Err(); {
 	case result.IsWithheld && result.Pending == 0:
 		receipt.State = "withheld"
+	case result.IsRepaymentUncertain:
+		return nil, err
 	case result.Refund != nil:
 		receipt.State, receipt.Repayment = "refunded", convertPayment(result.Refund.ID, result.Refund.Payment)
 	case result.CancelledRepayment != nil && err != nil:

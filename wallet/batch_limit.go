@@ -15,7 +15,7 @@ type batchLimit struct {
 	eventCount int
 	// wasRefused means that a batch was too large since the consumer last had no backlog.
 	wasRefused bool
-	// minDuration is that of the fastest batch, or 0 before the first.
+	// minDuration is that of the fastest batch since the last one that left no backlog, or 0 before the first.
 	minDuration time.Duration
 }
 
@@ -27,7 +27,10 @@ func (l *batchLimit) recordSuccess(eventCount int, duration time.Duration, hasBa
 	target := min(max(2*l.minDuration, minTargetDuration), maxTargetDuration)
 	fittingCount := min(int64(eventCount)*int64(target)/int64(max(duration, 1)), MaxEventBatchSize)
 	nextCount := min(max(int(fittingCount), eventCount+1), MaxEventBatchSize)
-	if l.wasRefused = l.wasRefused && hasBacklog; l.wasRefused {
+	if !hasBacklog {
+		l.wasRefused, l.minDuration = false, duration
+	}
+	if l.wasRefused {
 		nextCount = min(nextCount, l.eventCount+l.eventCount/8+1)
 	}
 	l.eventCount = nextCount

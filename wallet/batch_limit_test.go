@@ -38,3 +38,12 @@ func TestBatchLimitDrainsABacklogAtEachKindOfReceiver(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchLimitFollowsALatencyThatRises(t *testing.T) {
+	limit := batchLimit{eventCount: MaxEventBatchSize}
+	limit.recordSuccess(1, time.Millisecond, false)
+	limit.recordSuccess(1, 10*time.Second, false)
+	if limit.recordSuccess(8, 10*time.Second, true); limit.eventCount != 16 {
+		t.Errorf("the limit after 8 events in a latency of 10 s is %d, expected 16", limit.eventCount)
+	}
+}

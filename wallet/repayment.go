@@ -78,9 +78,12 @@ func (w *Wallet) addRepayment(result *TransferResult, stored operation.Result) {
 	result.Kept -= repayment.Amount
 	result.IsRepaymentUncertain = !send.IsAddressed() && send.UncertainCount > 0 && w.client.GetGap().RestoreID != 0
 	if !send.IsAddressed() && amounts[operation.StatusSaved] > 0 {
-		// An uncertain coin that has come back may instead have paid this wallet.
-		if !result.IsRepaymentUncertain {
-			result.CancelledRepayment = &Repayment{ID: repayment.ID, Amount: limitAmount(amounts[operation.StatusSaved])}
+		cancelledAmount := amounts[operation.StatusSaved]
+		if result.IsRepaymentUncertain {
+			cancelledAmount = stored.CancelledAmount
+		}
+		if cancelledAmount > 0 {
+			result.CancelledRepayment = &Repayment{ID: repayment.ID, Amount: limitAmount(cancelledAmount)}
 		}
 		return
 	}

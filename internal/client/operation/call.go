@@ -54,6 +54,8 @@ type Result struct {
 	IsAllOrNothing bool
 	RepaymentState RepaymentState
 	RepaymentSend  *Record
+	// CancelledAmount is set if RepaymentSend has uncertain coins: the value that the history's cancels have taken back.
+	CancelledAmount int64
 	// Settled holds the all-or-nothing receives that a resume has finished, and has left to their repeats to report.
 	Settled []uint64
 	// IsUnsettled means that a settlement has left a receive unsettled.

@@ -9,8 +9,8 @@ import (
 
 // Credit describes the transfer of one version to this wallet.
 type Credit struct {
-	// IsOwn means that an operation of this history has the coin as its own result.
-	IsOwn bool
+	// IsOwn means that an operation of this history has the coin as its own result, and IsCancel that a cancel has.
+	IsOwn, IsCancel bool
 	// Memo is that of the record which a copy of the wallet saved, or zero.
 	Memo coin.Memo
 }
@@ -39,6 +39,7 @@ func (m *Machine) findEarlierOutcomes(offers []client.Offer) (map[coin.Version]C
 			}
 			credit := credits[version]
 			credit.IsOwn = credit.IsOwn || item.Status == StatusSaved && record.Kind != KindRestore
+			credit.IsCancel = credit.IsCancel || item.Status == StatusSaved && record.Kind == KindCancel
 			if item.Memo != (coin.Memo{}) {
 				credit.Memo = item.Memo
 			}

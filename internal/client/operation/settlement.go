@@ -151,7 +151,26 @@ func (c *Call) readRepayment() (err error) {
 		return nil
 	}
 	c.result.RepaymentSend, err = c.machine.readRecord(receive.Repayment.LinkedID)
+	if err == nil && c.result.RepaymentSend.UncertainCount > 0 {
+		c.result.CancelledAmount, err = c.machine.sumCancelledAmount(c.result.RepaymentSend)
+	}
 	return err
+}
+
+// sumCancelledAmount returns the value of the coins of send that a cancel of the history has taken back.
+// An uncertain coin that has come back may instead have paid this wallet.
+func (m *Machine) sumCancelledAmount(send *Record) (amount int64, err error) {
+	offers := make([]client.Offer, len(send.Coins))
+	for index, item := range send.Coins {
+		offers[index].Version = item.Version
+	}
+	credits, err := m.FindCredits(offers)
+	for _, item := range send.Coins {
+		if item.Status == StatusSaved && credits[item.Version].IsCancel {
+			amount += item.GetAmount()
+		}
+	}
+	return amount, err
 }
 
 // confirmRepayment continues with next once the statuses of the result's RepaymentSend show every cancel of its coins.
