@@ -9,6 +9,7 @@ To understand the main job, start with [where the time of the full storm goes](t
 
 - [Where the time of the full storm goes](time-breakdown.md)
 - [Full-size runs of the final code](full-size-runs.md)
+- [What the fixes after v0.5.0 cost](cost-of-the-money-fixes.md)
 - [Where the time of the full storm went, up to commit a16d3bb](earlier-time-breakdown.md)
 - [Full-size figures of earlier commits](earlier-full-size-figures.md)
 - [One-machine runs of the final code](one-machine-runs.md)
