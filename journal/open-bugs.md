@@ -48,6 +48,7 @@ These lose nothing, and each wait is logged with its way out. [The attempts](wai
 | Expected failure | Cause |
 |---|---|
 | `overload-after-reboots-drains-slowly` | Each payment with a forgotten vote needs queries, a new round and repairs, and [those do not yield enough](overload-ends-by-itself.md#what-remains). Generated overloads 1 to 3, 5 to 7 and 12 missed a limit. It runs only by name. |
+| `large-last-webhook-batch-outgrows-gateway`, `latency-that-rises-in-a-backlog-throttles-webhooks` | One duration cannot tell a receiver's latency from its work for each event, and [each estimate so far](bugs/webhook-backlog-exceeds-body-limit.md) has had such a case. Both only delay events, and run only by name. Two batches of different sizes would separate the two. |
 | `catch-up-fills-tiny-disk` | A checkpoint writes a segment's copy before it frees the log, and [6.7 MB hold no such copy](bugs/catch-up-fills-data-disk.md#a-disk-below-10-mb-of-spare-space) beside 100,000 coins. Overwriting a segment in place would not survive a crash. |
 | `hung-checkpoint-connection-stalls-host`, `TestHungCheckpointIsNotRepeatedAfterALease` | A checkpoint's connection to PostgreSQL may hang for 35 s, because [a repeat beside a slow attempt ends the term](bugs/hung-disk-blocks-host-takeover.md). |
 | `unreadable-host-stays-ready`, `TestStoreWhoseReadsFailStaysReady` | Failing reads raise an alert, but leave `/readyz` at 200. Cached accounts still pay, and a standby would meet the same fault. |

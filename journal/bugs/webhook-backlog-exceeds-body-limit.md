@@ -14,6 +14,7 @@ Halving alone costs a slow receiver 90 s a step, so a batch is also sized to tak
 The halved one returned only without a backlog, which it prevented. The paced one charged a fixed latency of over 5 s to the events. One limit replaces both, and every success raises it.
 That version let a batch outgrow a gateway which answers 502 after 15 s (`webhook-batch-outgrows-15-s-gateway`, by a fourth tester). Any failure after 5 s now counts as slow. That alone still wasted 45 s, and failed the case, so a batch aims at 20 s only for a receiver whose fastest answer is slow.
 That minimum first covered the daemon's whole life (`one-fast-webhook-answer-throttles-later-latency`, by a fifth tester). It now restarts whenever the backlog is gone.
+A sixth tester found [two delays that remain](../open-bugs.md#not-yet-fixed); the restart caused one of them.
 
 **Rejected.** Halving after every failure changes the `webhook-id` of events that a receiver may have stored, in each ordinary outage. A flag for the size would leave the default stalled.
 
